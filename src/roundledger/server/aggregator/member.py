@@ -13,6 +13,7 @@ from roundledger.server.aggregator.derive.deriver import Deriver
 from roundledger.server.aggregator.derive.round_sums import RoundSums
 from roundledger.server.aggregator.derive.screening import StatisticsProvider
 from roundledger.server.aggregator.derive.state_transfer import StateTransfer
+from roundledger.server.aggregator.derive.stepper import Stepper
 from roundledger.server.aggregator.fingerprints import FingerprintStore
 from roundledger.server.aggregator.ingest.backpressure import WriteBacklog
 from roundledger.server.aggregator.ingest.equivocation import (
@@ -120,7 +121,10 @@ class GroupMember:
 
         self._sums = sums = RoundSums(store, states, peers, pacer)
         transfer = StateTransfer(store, states, peers, pacer)
-        self.deriver = deriver = Deriver(store, states, sums, transfer, pacer, context.problems)
+        stepper = Stepper(store, peers, pacer)
+        self.deriver = deriver = Deriver(
+            store, states, sums, transfer, stepper, pacer, context.problems
+        )
         self.statistics = StatisticsProvider(
             store, deriver, sums, pacer, shared.measurement_permits
         )

@@ -7,6 +7,7 @@ from contextlib import asynccontextmanager, contextmanager, nullcontext
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.api.participation import MAX_ATTACHED_PARAMETER_COUNT
+from roundledger.server.aggregator.derive.permits import DerivationPermits
 from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.memory_budget import MemoryBudget
 from roundledger.server.aggregator.stripe import Stripe
@@ -42,7 +43,7 @@ class BulkPacer:
         self._transfer_count = self._urgent_count = self._result_count = 0
         self._urgent_end_ms = self._result_end_ms = -math.inf
         # The event loop needs no core of its own, because it is idle between a seal and its commit.
-        self.derivation_permits = asyncio.Semaphore(min(core_count, MAX_DERIVATION_THREAD_COUNT))
+        self.derivation_permits = DerivationPermits(min(core_count, MAX_DERIVATION_THREAD_COUNT))
         self.memory = MemoryBudget(stripes)
         self.state_transfer_lock = asyncio.Lock()
         self._step_lock = asyncio.Lock()

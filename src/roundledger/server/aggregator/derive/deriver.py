@@ -46,6 +46,7 @@ class Deriver:
         states: StateStore,
         sums: RoundSums,
         transfer: StateTransfer,
+        stepper: Stepper,
         pacer: BulkPacer,
         problems: ProblemRegistry,
     ) -> None:
@@ -57,7 +58,7 @@ class Deriver:
         self._transfer = transfer
         self._pacer = pacer
         self._problems = problems
-        self.stepper = Stepper(store, pacer)
+        self.stepper = stepper
         # The results of consecutive sealed rounds, until their commits confirm them.
         self._unconfirmed: list[StripeCommit] = []
         # The states of the last of those, as far as the cache has room.

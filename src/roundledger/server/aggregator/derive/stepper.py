@@ -1,7 +1,7 @@
 """Takes one stripe's optimizer steps and hashes their results, on several threads."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import NamedTuple, TypeVar
 
@@ -10,6 +10,7 @@ from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.encoding import Buffer
 from roundledger.server.aggregator.pacing import BulkPacer
+from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.store.states import HeldState
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit
@@ -19,7 +20,7 @@ from roundledger.training.sum_stream import BlockPass, StreamedSum
 
 ResultT = TypeVar("ResultT")
 
-# One thread steps this many parameters at a time, in about 50 ms.
+# One thread steps this many parameters at a time, in about 30 ms.
 PART_PARAMETERS = 128 * BLOCK_PARAMETERS
 # The same for the blocks of a streamed sum.
 PART_BLOCK_COUNT = 8
@@ -36,8 +37,9 @@ class Step(NamedTuple):
 
 
 class Stepper:
-    def __init__(self, store: StripeStore, pacer: BulkPacer) -> None:
+    def __init__(self, store: StripeStore, peers: PeerGroup, pacer: BulkPacer) -> None:
         self._store = store
+        self._peers = peers
         self._pacer = pacer
         # The steps that began with a copy, because their parent was cached or being read.
         self.copy_count = 0
@@ -83,10 +85,9 @@ class Stepper:
     async def hash_step(self, step: Step, seal_index: int) -> HeldState:
         """An early digest serves one result, so a second derivation hashes the totals again."""
         aggregate, step.stripe_sum.early_digest = step.stripe_sum.early_digest, None
-        if aggregate:
-            digests = await self._hash_draft(step.draft)
-        else:
-            aggregate, *digests = await self._hash_draft(step.draft, step.stripe_sum.compute_digest)
+        jobs = [] if aggregate else [step.stripe_sum.compute_digest]
+        digests = await self._hash_draft(step.draft, jobs, self._is_spare_result(step.round_number))
+        aggregate = aggregate or digests.pop(0)
         result = StripeResult(aggregate, step.delta_digest, *digests)
         commit = StripeCommit(step.round_number, seal_index, step.stripe_sum.update_count, result)
         self._store.deltas.put(step.delta_digest, step.delta)  # Reads may have displaced it.
@@ -95,6 +96,16 @@ class Stepper:
     async def hash_state(self, draft: StateDraft, commit: StripeCommit) -> HeldState:
         """The caller checks `matches_commit`."""
         return HeldState(commit, draft.to_state(await self._hash_draft(draft)))
+
+    def _is_spare_result(self, round_number: int) -> bool:
+        """Return whether a majority without this member hashes the stripe before its others.
+
+        The stripes of one group get different ranks, so each member defers only some of them.
+        """
+        groups, index = self._store.ledger.state.groups, self._store.stripe.index
+        members = set(groups[index].member_indexes)
+        position = sum(set(group.member_indexes) == members for group in groups[:index])
+        return self._peers.get_rank(round_number + position) >= self._peers.majority
 
     async def _copy_shared_arrays(self, draft: StateDraft) -> None:
         if draft.list_shared_arrays():
@@ -111,15 +122,17 @@ class Stepper:
         )
         return blocks.list_results()
 
-    async def _hash_draft(self, draft: StateDraft, *jobs: Callable[[], Digest]) -> list[Digest]:
+    async def _hash_draft(
+        self, draft: StateDraft, jobs: Sequence[Callable[[], Digest]] = (), is_spare: bool = False
+    ) -> list[Digest]:
         """Return the results of `jobs`, and then the digests of the state."""
         all_jobs: list[Callable[[], Digest]] = [
             *jobs,
             *(partial(hash_object, buffer) for buffer in draft.to_buffers()),
         ]
-        return await run_concurrently(self._run_job(job) for job in all_jobs)
+        return await run_concurrently(self._run_job(job, is_spare=is_spare) for job in all_jobs)
 
-    async def _run_job(self, job: Callable[[], ResultT]) -> ResultT:
+    async def _run_job(self, job: Callable[[], ResultT], *, is_spare: bool = False) -> ResultT:
         """Permits go to the earliest waiter, so all stripes' deltas precede their hashes."""
-        async with self._pacer.derivation_permits:
+        async with self._pacer.derivation_permits.hold_permit(is_deferrable=is_spare):
             return await asyncio.to_thread(job)
