@@ -11,6 +11,7 @@ from roundledger.ledger.audits.pool import MAX_SHARE_PERCENT
 from roundledger.ledger.audits.shares import TOTAL_SHARE, compute_ready_shares
 from roundledger.owner.forecast.fleet import Workload
 from roundledger.owner.setup.settings import RunSettings
+from roundledger.planning.audits import idle_work
 from roundledger.planning.audits.idle_work import MIN_GAIN, compute_min_gain
 from roundledger.planning.audits.pacing import BACKLOG_MARGIN, find_pace_blocker
 from roundledger.planning.audits.weights import Devices, divide_audits
@@ -83,12 +84,22 @@ def test_old_repeats_follow_first_audits_until_their_round_awaits_only_them():
     assert (1, 0) in [(slot.round_number, slot.host_index) for slot in slots]
 
 
+def divide_among_hosts(duties):
+    count = len(duties)
+    devices, lengths = Devices(np.array(duties), np.ones(count, bool)), np.zeros(count, np.int64)
+    return divide_audits(devices, (lengths, lengths), (count, count), max_share=2.5 / count)
+
+
 def test_each_device_ends_its_audits_at_the_same_time():
-    devices, lengths = Devices(np.array(DUTIES), np.ones(5, bool)), np.zeros(5, np.int64)
-    first, repeats = divide_audits(devices, (lengths, lengths), (5, 5), max_share=0.5)
-    assert (first.sum(), repeats.sum()) == pytest.approx((5, 5), abs=1e-3)
-    assert first[:2].sum() > 3.5 and not first[-1]
-    assert np.ptp((1 + first + repeats) * devices.duties) < 1e-3
+    first, repeats = divide_among_hosts(duties := np.repeat(DUTIES, 4))
+    assert (first.sum(), repeats.sum()) == pytest.approx((20, 20), abs=1e-3)
+    assert first[:8].sum() > 14 and not first[-1]
+    assert np.ptp((1 + first + repeats) * duties) < 1e-3
+
+
+def test_few_very_fast_keys_get_no_more_repeats_than_the_usual_fast_ones():
+    first, repeats = divide_among_hosts([0.05, *np.repeat(DUTIES, 4)])
+    assert first[0] == pytest.approx(2.5) and repeats[0] < 1.01 * repeats[1] < 2
 
 
 class RecordedSimulation(RefereeSimulation):
@@ -158,3 +169,18 @@ def test_duplicates_must_gain_more_while_repeats_are_behind_unless_rollbacks_rec
         gains.append(compute_min_gain(script.state, script.time_ms))
     assert gains[0] > 3 * MIN_GAIN and gains[1] == MIN_GAIN
     assert compute_min_gain(script.state, script.time_ms + 4 * ROUND_MS) > 3 * MIN_GAIN
+
+
+def test_auditor_without_any_audit_runs_duplicates_that_gain_little(monkeypatch):
+    monkeypatch.setattr(idle_work, "compute_min_gain", lambda state, time_ms: 100)
+    workload = Workload(40, duties=(0.05, *DUTIES), auditing_share=1)
+    model, kinds = RefereeSimulation(RunSettings().build_policy(), workload, 0, 0.19), Counter()
+    apply_command = model.apply_command
+
+    def count_draws(command):
+        kinds.update(draw.kind for draw in getattr(command, "draws", ()))
+        return apply_command(command)
+
+    model.apply_command = count_draws
+    model.run_rounds(2)
+    assert kinds[DrawKind.DUPLICATE] > 10

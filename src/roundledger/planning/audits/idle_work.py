@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator, Set
 from contextlib import closing
 from itertools import islice
 from operator import attrgetter
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -85,7 +85,7 @@ def _drop_leading(auditors: list[int], taken: Set[int]) -> None:
 
 
 def compute_min_gain(state: LedgerState, time_ms: int) -> float:
-    """Return the round lengths by which a duplicate must shorten a verdict."""
+    """Return the round lengths by which the duplicate of a busy auditor must gain."""
     start_ms = time_ms - INCIDENT_ROUND_COUNT * state.policy.round_ms
     if len(state.rollbacks) > 1 and state.rollbacks[-2].time_ms > start_ms:
         return MIN_GAIN
@@ -255,18 +255,36 @@ class IdleWork:
         )
         duties, start_ms = self._devices.lower_duties, time_ms + TRANSFER_DELAY * round_ms
         finishes_ms = start_ms + duties[fast[0]] * items["work_factor"] * round_ms
-        least_gain = compute_min_gain(state, time_ms)
         gains_ms = answers_ms - np.maximum(finishes_ms, harmless_ms)
         # An audit that is drawn in this entry has no assignment yet, and is not overdue.
-        is_worthwhile = (gains_ms >= least_gain * round_ms) & np.isin(rows, queued.rows)
+        is_worthwhile = (gains_ms >= MIN_GAIN * round_ms) & np.isin(rows, queued.rows)
         is_worthwhile &= items["location"] == Location.SLOT.value
         order = np.lexsort((rows, -gains_ms))
         columns = rows, items["round_number"], answers_ms, harmless_ms, items["work_factor"]
+        ranked = (column[order[is_worthwhile[order]]].tolist() for column in columns)
+        ranking = list(zip(*ranked, strict=True))
+        groups = [(fast, MIN_GAIN)]
+        if (busy_gain := compute_min_gain(state, time_ms)) > MIN_GAIN:
+            # The duplicate of an auditor without any audit takes no time from a repeat.
+            is_idle = (table.participants["start"] == table.participants["stop"])[fast]
+            groups = [(fast[is_idle], MIN_GAIN), (fast[~is_idle], busy_gain)]
+        duplicated_rows: set[int] = set()
+        for auditors, min_gain in groups:
+            remaining = [item for item in ranking if item[0] not in duplicated_rows]
+            for choice in self._assign_duplicates(remaining, auditors, min_gain, start_ms):
+                duplicated_rows.add(choice.row)
+                yield choice
+
+    def _assign_duplicates(
+        self, ranking: list[tuple[Any, ...]], fast: Integers, least_gain: float, start_ms: float
+    ) -> Iterator[_Choice]:
+        """`ranking` has the columns of `_iterate_duplicates`, and `fast` is fastest first."""
+        table, round_ms = self._state.table, self._state.policy.round_ms
+        duties = self._devices.lower_duties
         # By round number. These hosts can start such an audit at once, unless they are taken.
         candidates: dict[int, list[int]] = {}
         taken: set[int] = set()
-        ranking = (column[order[is_worthwhile[order]]].tolist() for column in columns)
-        for row, number, answer_ms, limit_ms, work_factor in zip(*ranking, strict=True):
+        for row, number, answer_ms, limit_ms, work_factor in ranking:
             if number not in candidates:
                 candidates[number] = self._list_without_slot(fast, number).tolist()
             _drop_leading(auditors := candidates[number], taken)

@@ -12,6 +12,9 @@ DUE_SHARE = 0.85
 CAPACITY_MARGIN = 1.25
 # A key's queue is paid off over this many rounds, which evens out the queues of a busy fleet.
 BACKLOG_ROUND_COUNT = 4
+# A few very fast keys may collude, so no key gets more repeats than this percentile of the keys,
+# or than this multiple of the cap if that is more.
+REPEAT_CAP_PERCENTILE, MIN_REPEAT_CAP_FACTOR = 85, 0.6
 _BISECTION_STEP_COUNT = 12
 
 
@@ -111,4 +114,7 @@ def divide_audits(
     loads = devices.slot_loads + queue_lengths[0] / BACKLOG_ROUND_COUNT
     first = _fill_devices(devices.duties, loads, audit_counts[0], max_share)
     loads = loads + first + queue_lengths[1] / BACKLOG_ROUND_COUNT
+    repeats = _fill_devices(devices.duties, loads, audit_counts[1], max_share)
+    usual_share = float(np.percentile(repeats, REPEAT_CAP_PERCENTILE)) / audit_counts[1]
+    max_share = max(usual_share, MIN_REPEAT_CAP_FACTOR * max_share)
     return first, _fill_devices(devices.duties, loads, audit_counts[1], max_share)
