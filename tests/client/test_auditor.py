@@ -30,6 +30,7 @@ from tests.client.scenarios import (
     start_auditors,
     wait_for_completion,
 )
+from tests.simulation.adversaries import PaceDevice
 from tests.support.convictions import get_convictions
 from tests.support.runs import TEST_TEXT
 
@@ -117,6 +118,28 @@ def test_download_for_a_withdrawn_audit_does_not_block_later_audits(monkeypatch)
     cluster.loop.run(run_scenario())
     assert stalled_slots
     assert cluster.list_events(AuditPassed, AUDITOR_INDEXES[0])
+
+
+def test_next_audit_loads_its_inputs_while_the_device_computes(monkeypatch):
+    policy = AuditPolicy(sample_ppm=MILLION, repeat_ppm=0, screen_count=0)
+    cluster = create_cluster(policy_type=PolicyV2, last_round=1, start_host_count=6, audit=policy)
+    load_inputs = ParticipantContext.load_inputs
+
+    async def load_slowly(context, *arguments):
+        await asyncio.sleep(0.2)
+        return await load_inputs(context, *arguments)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        cluster.start_participant(100, is_host=False, is_auditor=True, behaviors=[PaceDevice(300)])
+        for index in range(6):
+            cluster.start_participant(index)
+        await wait_for_completion(cluster)
+
+    monkeypatch.setattr(ParticipantContext, "load_inputs", load_slowly)
+    cluster.loop.run(run_scenario())
+    times = list_event_times(cluster, AuditPassed, 100)
+    assert len(times) == 6 and times[-1] - times[0] < 5 * 0.35
 
 
 def test_repeat_by_an_honest_auditor_convicts_a_colluder():

@@ -211,6 +211,7 @@ class _Audit:
     task: AuditTask
     worker: asyncio.Task[None] | None = None
     attempt_count: int = 0
+    has_inputs: bool = False
     is_computed: bool = False
     is_answering: bool = False
     # The log index of the latest duties that list it, and an event for each such reply.
@@ -268,7 +269,8 @@ class Auditor:
         """An audit that has failed is retried, but does not hold up the next."""
         lane_count = self._context.settings.max_parallel_audits
         pending = [audit for audit in self._audits.values() if not audit.is_computed]
-        candidates = [audit for audit in pending if audit.attempt_count <= 1][:lane_count]
+        queued = [audit for audit in pending if audit.attempt_count <= 1]
+        candidates = queued[: 2 if self._can_load_next(queued) else lane_count]
         selected = next((audit for audit in candidates if not audit.worker), None)
         started = [audit for audit in pending if audit.worker and audit not in candidates]
         if selected and len(started) > MAX_SUSPENDED_AUDITS * lane_count:
@@ -276,8 +278,21 @@ class Auditor:
             if pending.index(evicted := started[-1]) < pending.index(selected):
                 return None
             cast(asyncio.Task[None], evicted.worker).cancel()
-            evicted.worker, evicted.attempt_count = None, 0
+            evicted.worker, evicted.attempt_count, evicted.has_inputs = None, 0, False
         return selected
+
+    def _can_load_next(self, queued: list[_Audit]) -> bool:
+        """The device would otherwise idle while the second audit loads its inputs."""
+        settings, reservations = (
+            self._context.settings,
+            self._context.resources.weights_cache.reservations,
+        )
+        return (
+            len(queued) > settings.max_parallel_audits == 1
+            and not settings.max_audits_per_round
+            and queued[0].has_inputs
+            and reservations.is_available(queued[1].task.header.body.slot.base_digest)
+        )
 
     async def _run_audit(self, audit: _Audit) -> None:
         context = self._context
@@ -323,6 +338,8 @@ class Auditor:
         )
         async with reservation if resources.program.reads_weights else nullcontext():
             inputs = await self._loads.load_in_background(load_inputs)
+            audit.has_inputs = True
+            self._change_event.set()
             send_hints = partial(self._send_hints, audit.task, get_work_factor(inputs[1].training))
             return await reexecute_header(self._context, header, inputs, send_hints)
 
