@@ -9,8 +9,9 @@ import numpy as np
 import pytest
 
 from roundledger.protocol.recipe import CHUNK_PARAMETERS, LARGE_MODEL_CODEC, CodecName, CodecSpec
-from roundledger.training import aggregation
+from roundledger.training import aggregation, warmup
 from roundledger.training.aggregation import StripeState, StripeSum, advance_stripe
+from roundledger.training.codecs import top_k
 from roundledger.training.codecs.base import BLOCK_PARAMETERS
 from roundledger.training.jit import Kernel
 from roundledger.training.optimizer import compute_steps, update_moments
@@ -111,3 +112,13 @@ def test_a_processor_without_wide_vectors_or_fused_products_gives_the_same_steps
     )
     options = {"NUMBA_CPU_NAME": "generic", "NUMBA_CACHE_DIR": str(tmp_path)}
     subprocess.run([sys.executable, "-c", source], env=os.environ | options, check=True)
+
+
+def test_the_warmup_compiles_the_encoder_that_the_fused_step_does_not_call(monkeypatch):
+    kernels, call_kernel = set(), Kernel.__call__
+    monkeypatch.setattr(
+        Kernel, "__call__", lambda *items: kernels.add(items[0]) or call_kernel(*items)
+    )
+    monkeypatch.setattr(warmup, "load_aggregation_kernels", lambda *_: None)
+    warmup.compile_codec_kernels(LARGE_MODEL_CODEC)
+    assert top_k._encode_chunks in kernels

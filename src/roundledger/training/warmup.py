@@ -48,7 +48,9 @@ def compile_codec_kernels(spec: CodecSpec) -> None:
     recipe = build_recipe(
         "synthetic", settings, b"", update_codec=spec, delta_codec=spec, norm_cap=MAX_MAGNITUDE
     )
-    create_codec(spec).generate(b"", _PARAMETER_COUNT, recipe.norm_cap)
+    codec = create_codec(spec)
+    payload = codec.generate(b"", _PARAMETER_COUNT, recipe.norm_cap)
+    codec.encode(codec.decode(payload, _PARAMETER_COUNT), recipe.norm_cap)
     for update_count in _UPDATE_COUNTS:
         load_aggregation_kernels(recipe, update_count)
 
