@@ -42,7 +42,7 @@ class UnitCosts:
     stripe_contribution_seconds: float = 0.0009
     # CPU seconds of each copy: per gigabyte of updates, and per round and billion parameters.
     update_gigabyte_seconds: float = 6
-    step_gigaparameter_seconds: float = 14
+    step_gigaparameter_seconds: float = 12
     # CPU seconds per gigabyte that is sent to hosts or to a bucket. This one is an estimate.
     sent_gigabyte_seconds: float = 1
     node_bytes: float = 270e6
