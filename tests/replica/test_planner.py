@@ -1,5 +1,7 @@
 """The leader's decisions, against a hand-written ledger and without any event loop."""
 
+from unittest.mock import patch
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,10 +9,13 @@ from roundledger.ledger.audits.pool import compute_takeover_ms
 from roundledger.protocol import entries
 from roundledger.protocol.api.nodes import AggregatorReport, SealResult, StripeReport
 from roundledger.protocol.api.participation import Presence
+from roundledger.protocol.audits import get_claimed_result
 from roundledger.protocol.checkpoints import StripeResult
+from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.manifest import MILLION
 from roundledger.protocol.orders import Pause, ReplaceBeacon
 from roundledger.server.replica.api.duty_versions import DutyVersions
+from roundledger.server.replica.leader import pending_headers
 from roundledger.server.replica.leader.clock import MAX_STEP_MS
 from roundledger.server.replica.leader.pending_headers import PendingHeaders
 from roundledger.server.replica.leader.planner import (
@@ -97,6 +102,23 @@ def test_header_is_accepted_once_every_stripe_is_durable():
     pending.add_durable_stripe(header, 0)
     assert pending.take_admissible() == (header,)
     assert pending.take_admissible() == ()
+
+
+@pytest.mark.parametrize("is_confirmed", [True, False])
+def test_verdict_that_confirms_a_header_judges_no_pending_header_again(is_confirmed):
+    script = LedgerScript(audit={"sample_ppm": MILLION})
+    script.run_rounds()
+    script.open_round()
+    leader = ScriptedLeader(script)
+    leader.add_reports(headers=[script.build_header(1), script.build_header(2)])
+    header = script.get_header(1, 0)
+    confirmation = entries.RecordVerdict(Verdict(header, (), get_claimed_result(header.body)))
+    outcome = script.append(confirmation if is_confirmed else script.build_proved_verdict(header))
+    assert outcome.rejection is None
+    with patch.object(pending_headers, "judge_upload", wraps=pending_headers.judge_upload) as judge:
+        leader.planner.observe_entry(outcome)
+    assert judge.call_count == (0 if is_confirmed else 2)
+    assert (entries.Accept in leader.apply_plan()) == is_confirmed
 
 
 def test_repeated_reports_log_a_header_once():

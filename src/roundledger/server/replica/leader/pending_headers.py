@@ -7,9 +7,10 @@ from msgspec import Struct
 from roundledger.ledger.admission import Admission, judge_upload
 from roundledger.ledger.audits.pardons import can_convict_equivocator
 from roundledger.ledger.state import LedgerState
+from roundledger.protocol.audits import get_claimed_result
 from roundledger.protocol.contributions import Header, SignedHeader, Slot
 from roundledger.protocol.entries import Appointment
-from roundledger.protocol.evidence import EquivocationProof
+from roundledger.protocol.evidence import EquivocationProof, Verdict
 
 _IGNORED_ADMISSIONS = (
     Admission.ACCEPTED,
@@ -86,8 +87,21 @@ class PendingHeaders:
 
     def reconsider_headers(self) -> None:
         """Forget the settled headers, and judge the others again at the next `take_admissible`."""
+        self._reconsider_keys(list(self._headers))
+
+    def reconsider_after_verdict(self, verdict: Verdict) -> None:
+        """Referees confirm thousands of headers in a row. That changes only pardoned keys' ones."""
+        state = self._state
+        has_convicted = any(i.log_index == state.log_index for i in state.convictions.values())
+        if has_convicted or verdict.reexecution != get_claimed_result(verdict.header.body):
+            self.reconsider_headers()
+        else:
+            self._reconsider_keys([key for key in self._headers if key[1] in state.audits.pardons])
+
+    def _reconsider_keys(self, keys: list[tuple[Slot, int]]) -> None:
         settled = (*_IGNORED_ADMISSIONS, Admission.ROUND_FINAL)
-        for key, pending in list(self._headers.items()):
+        for key in keys:
+            pending = self._headers[key]
             if self._judge_header(pending.signed_header) in settled:
                 del self._headers[key]
             elif not pending.missing_stripes:

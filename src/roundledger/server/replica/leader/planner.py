@@ -135,13 +135,11 @@ class Planner:
             case entries.AppointSubstitutes(_, appointments):
                 self._headers.reconsider_appointed(appointments)
                 self._needs_scheduling = True
-            case (
-                entries.OpenRound()
-                | entries.ApplyOrder()
-                # A convicted key's headers must be gone before its pardon.
-                | entries.RecordVerdict()
-                | entries.RecordEquivocation()
-            ):
+            # A convicted key's headers must be gone before its pardon.
+            case entries.RecordVerdict(verdict):
+                self._headers.reconsider_after_verdict(verdict)
+                self._needs_scheduling = True
+            case entries.OpenRound() | entries.ApplyOrder() | entries.RecordEquivocation():
                 self._headers.reconsider_headers()
                 self._needs_scheduling = True
             case entries.Tick() | entries.AssignAudits():
