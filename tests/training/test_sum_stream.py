@@ -7,7 +7,7 @@ import pytest
 
 from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.recipe import LARGE_MODEL_CODEC, CodecName, CodecSpec
-from roundledger.training.aggregation import StripeSum, TotalsHasher
+from roundledger.training.aggregation import StripeState, StripeSum, TotalsHasher, advance_stripe
 from roundledger.training.codecs import create_codec
 from roundledger.training.codecs.base import MAX_MAGNITUDE
 from roundledger.training.registry import build_recipe
@@ -77,3 +77,18 @@ def test_a_failed_block_does_not_block_the_later_ones():
     with pytest.raises(ZeroDivisionError):
         blocks.process_blocks(1)
     blocks.process_blocks(blocks.block_count)
+
+
+def test_a_streamed_step_and_a_replay_give_the_state_of_the_whole_step():
+    recipe, stripe_sum, _ = build_sum(LARGE_MODEL_CODEC, delta_codec=LARGE_MODEL_CODEC)
+    parent = StripeState.from_weights(recipe, np.arange(PARAMETER_COUNT, dtype=np.int32) % 999)
+    _, delta, result = advance_stripe(recipe, parent, stripe_sum)
+    streamed = StreamedSum(recipe, 0, encode_sum(stripe_sum), PAYLOAD_COUNT)
+    stepped, replayed = (parent.create_draft().copy_shared_arrays() for _ in range(2))
+    steps = BlockPass(streamed, stepped.start_part_steps(recipe, PAYLOAD_COUNT), None)
+    for blocks in steps, BlockPass(streamed, replayed.start_moment_updates(PAYLOAD_COUNT), None):
+        blocks.process_blocks(blocks.block_count)
+    assert b"".join(steps.list_results()) == delta
+    create_codec(LARGE_MODEL_CODEC).accumulate([delta], replayed.weights)
+    for state in stepped.to_state(), replayed.to_state():
+        assert (state.weights_digest, state.optimizer_digest) == (result.weights, result.optimizer)
