@@ -24,6 +24,8 @@ A presumption that does not taint violates the lineage invariant after nine entr
 
 ## Choosing when to presume
 
+The cap that this section chose was [later replaced](referee-bursts.md) by a comparison of costs.
+
 An abstract model (30 keys, three per round; a recomputed round takes 0.9 round lengths; three seeds; not kept) gave lost rounds / longest lag, for c executions per round length:
 
 | Policy | c = 3 | c = 7 | c = 9 | All at once, c = 7 |

@@ -45,7 +45,7 @@ Lost round lengths / longest lag of finality, with 190 keys. The rows are cumula
 |---|---|---|---|
 | 9ba0aeea | 11.2 / 15.3 | 13.5 / 20.4 | 18.1 / 21.9 |
 | The end of hints, and one case per key | 11.8 / 17.0 | 16.3 / 19.0 | |
-| The other changes and the [hold of seals in a burst](conviction-bursts.md), without presumptions for the queue and without the leader's pause | 8.0 / 22.2 | 9.2 / 22.6 | 9.1 / 21.4 |
+| The other changes and the leader's hold of seals in a burst, without presumptions for the queue and without the leader's pause | 8.0 / 22.2 | 9.2 / 22.6 | 9.1 / 21.4 |
 | **The comparison of costs, the pause, and the order for workers** | **7.5 / 18.4** | **5.6 / 17.7** | |
 | The pause only from nine non-final rounds on | 8.3 / 16.2 | | |
 
@@ -61,6 +61,17 @@ Real processes on five cores, which saturate in the bursts, scored 0.867 and 0.8
 | `at-once.toml` | 7.0 / 13.5 | 2.5 / 15.7 |
 | `wrong-value.toml` | 7.3 / 14.5 | 5.0 / 11.4 |
 | `false-passes.toml` | 6.4 / 9.0 | 5.2 / 12.9 |
+
+The other scenarios, in virtual time, as goodput at 9ba0aeea and after all changes (one seed unless stated):
+
+| Scenario | Before | After |
+|---|---|---|
+| `convictions/duty-a15-c2`, `-c10` | 0.859, 0.536 | 0.866, 0.549 |
+| `convictions/false-challenger-120`, `-fast-auditors` | 0.929, 1.000 | 0.960, 1.000 |
+| `convictions/rollback-tail`, `stale-substitute` | 0.999, 1.000 | 0.999, 1.000 |
+| `uplinks/late-cheater`, three seeds | 0.953, 0.947, 0.943 | 0.928, 0.927, 0.960 |
+
+In the two worse seeds of the last row, the referee took its usual 0.18 round lengths, and the first hint came 0.75 to 0.8 after the acceptance.
 
 ## What failed
 

@@ -1,4 +1,4 @@
-"""The cases of other referees that this one runs as its own. See journal/referee-shares.md."""
+"""The cases of other referees that this one runs as its own. See journal/referee-bursts.md."""
 
 from collections.abc import Sequence
 
