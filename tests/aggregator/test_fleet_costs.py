@@ -180,3 +180,19 @@ def test_rollbacks_are_searched_once_for_the_headers_of_one_base():
         return ledger.find_abandoned_parent.call_count
 
     assert SimulatedLoop().run(fetch_headers()) == 1
+
+
+def test_appointment_has_no_pending_header_judged_again(monkeypatch):
+    async def count_judgements():
+        script = create_recomputed_script(HOST_COUNTS[0])
+        ledger, open_index = create_ledger_view(script), script.state.open_round.open_index
+        pending = PendingUpdates(ledger, Mock())
+        pending.register(script.build_header(4), script.state.log_index)
+        await pending.reconcile()
+        monkeypatch.setattr(pending_module, "judge_upload", judge := Mock(wraps=judge_upload))
+        command = entries.AppointSubstitutes(open_index, (entries.Appointment(5, 6),))
+        ledger.entry_listeners[0](script.append(command))
+        await pending.reconcile()
+        return judge.call_count
+
+    assert SimulatedLoop().run(count_judgements()) == 0
