@@ -1,7 +1,7 @@
 # Why two late fakes on slow links cost over 5%
 
 **Problem.** `scenarios/uplinks/two-cheaters.toml` has 16 rounds and two fakes, so its target of 0.95 allows 0.4 round lengths per fake. The target is **missed**: real processes scored 0.875 at c50000f6, 0.896 at 9ba0aeea and 0.910 after the
-faster first audits (seed 1, one run each). In virtual time, 9ba0aeea scores 0.923, 0.918 and 0.926.
+faster first audits (seed 1, one run each). In virtual time, 9ba0aeea scores 0.923, 0.918 and 0.926, and the same seeds with all later changes 0.908, 0.931 and 0.935.
 
 Round lengths in virtual time, six fakes:
 

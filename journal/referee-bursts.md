@@ -72,6 +72,7 @@ The other scenarios, in virtual time, as goodput at 9ba0aeea and after all chang
 | `uplinks/late-cheater`, three seeds | 0.953, 0.947, 0.943 | 0.928, 0.927, 0.960 |
 
 In the two worse seeds of the last row, the referee took its usual 0.18 round lengths, and the first hint came 0.75 to 0.8 after the acceptance.
+After further changes of the audits' placement, those seeds scored 0.916 and 0.969, so one late auditor decides that scenario's figure.
 
 ## What failed
 
