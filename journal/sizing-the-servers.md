@@ -65,3 +65,5 @@ For other update codecs than that of large models, `plan` assumes that a sum doe
 
 **6,000 hosts.** One copy of a stripe took 9.3 core-seconds per round with 600 hosts, in rounds of 30 s, and 21.3 with 2,000. A line through both gives 56 for 6,000, or 2,670 for 48 copies. Five replicas add at most 150.
 The fitted model gives 2,660 in all. The slice of 2,000 hosts had no violation, and a goodput of 0.93, with its hosts and servers on the same four cores. Three more, with rounds of 27 s on 32 cores, did not end within their 138 s.
+
+**After the [fused step](fused-step.md),** a step costs 12 instead of 14 core-seconds per billion parameters, which is its measured gain. The other coefficients stay, because the model had been 6% below the full-size run.
