@@ -54,7 +54,7 @@ Seconds from the first conviction to the opening of the round that survived. The
 | In those: half of the keys are convicted | 25, 26, 35 | 22, 14, 11 |
 | In those: an aggregator's CPU seconds in the second 20 s, against 3 without faults | 8.6, 7.6, 7.9 | 3.1, 3.4, 2.7 |
 | 10,000 hosts on 32 idle cores, cheating from round 3, one run | Not run | 29.0. Half were convicted after 10 s, 90% after 18 s and the last after 26.6 s |
-| [20,000 hosts on separate machines](twenty-thousand-hosts.md), one run | 54 at c50000f6 | **33.5, a miss.** 199 keys were convicted by 26.0 s, and five rounds committed by 29.6 s. One more conviction then voided them |
+| [20,000 hosts on separate machines](twenty-thousand-hosts.md), one run | 54 at c50000f6 | **33.5, a miss.** 199 keys were convicted by 26.0 s, and five rounds committed by 29.6 s. One more conviction then voided them. The gap without any commit was 42.4 s, of which 14 s preceded the first conviction |
 
 ## What stands in the way
 
