@@ -91,14 +91,19 @@ class Incident:
         return (self.cluster.observer.final_rounds[-1].finalized_ms - self.conviction_ms) / ROUND_MS
 
 
-def test_slow_referee_has_struck_work_recomputed_and_the_result_replays(tmp_path):
-    incident = Incident(faulty_count=4, check_rounds=1)
+@pytest.mark.parametrize(("check_rounds", "min_correct_round_count"), [(1, 1), (1.5, 2)])
+def test_slow_referee_has_struck_work_recomputed_and_the_result_replays(
+    tmp_path, check_rounds, min_correct_round_count
+):
+    """The slower the referee, the more rounds of correct work it presumes false."""
+    incident = Incident(faulty_count=4, check_rounds=check_rounds)
     state = incident.run(export_path=tmp_path)
     findings = incident.count_findings()
     assert findings[Finding.PRESUMED_FALSE] >= 10
     # A window of checks, the recomputation of the non-final rounds and their own window.
     assert incident.measure_delay_rounds() <= 3 * WINDOW_ROUNDS
-    assert min(taint.first_round for taint in state.taints) < FIRST_FAULTY_ROUND
+    first_presumed_round = min(taint.first_round for taint in state.taints) - 1
+    assert FIRST_FAULTY_ROUND - first_presumed_round >= min_correct_round_count
     report = replay_export(tmp_path, incident.cluster.run.manifest.owner_key)
     assert report.final_rounds == state.last_round
 
