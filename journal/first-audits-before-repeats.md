@@ -63,11 +63,24 @@ The sum of both draws' chances over an attack was equal, 0.114 against 0.110. Bu
 The earlier figure thus relies on a mistake of the attacker. One that refuses duplicates should expect about 0.1 from that code too.
 
 Two changes followed. A key without any audit runs every duplicate that gains 0.12, since it costs nothing. And no key gets more repeats than the 85th percentile, which also hinders colluders that refuse duplicates.
-The sum of the chances fell to 0.059, in five attacks.
+The sum of the chances fell to 0.059, in five attacks. The benchmark then finalized 2 fakes in 80 attacks (0.025, with a standard error of 0.02), at a pace of 0.61.
+That cannot be told from the earlier 0.02, and does not show that it is at most that: the other 120 seeds were not run.
 
 ## Result
 
-Fleets that lack capacity, in the model with 300 hosts and 70 rounds, before the last four changes. Their pace includes a longer queue at the end, so it is no gain.
+The production nodes and clients in virtual time, with a quarter of the honest hosts, all six cheaters, 100 rounds and no faults of the leader. "After" also has other changes of that day to the referee and to rollbacks.
+
+| Seeds 0, 1, 2 | Before | After |
+|---|---|---|
+| Goodput | 0.946, 0.970, 0.903 | 0.981, 0.980, 0.974 |
+| Loss | 1.04, 0.94, 1.02 | 0.33, 0.30, 0.33 |
+| First answer at the median, 90% and 99%; seed 0 | 0.79, 2.72, 6.13 | 0.42, 1.10, 2.22 |
+| Lag | 7.1, 6.8, 6.7 | 11.0, 9.7, 10.6 |
+| Verdict for the hosts of 0.2, 0.3, 0.45, 0.65 and 0.92; seed 1 | 1.19, 1.16, 0.99, 2.22, 1.45 | 1.16, 0.94, 0.92, 1.14, 2.24 |
+
+In `uplinks/late-cheater.toml` without its cheater, the loss is 0.24, 0.21 and 0.24 with the weights for repeats, and 0.28, 0.25 and 0.29 without.
+
+Fleets that lack capacity, in the model with 300 hosts and 70 rounds, with only the first five rules. Their pace includes a longer queue at the end, so it is no gain.
 
 | Fleet | Pace | Loss | Lag |
 |---|---|---|---|
@@ -75,9 +88,10 @@ Fleets that lack capacity, in the model with 300 hosts and 70 rounds, before the
 | `two-speeds` | 0.82 to 0.82 | 0.98 to 0.61 | 13 to 18 |
 | `busy` | 0.49 to 0.50 | 8.7 to 2.7 | 20 to 32 |
 
-**Cost.** Such a fleet now waits at `history_bound` instead of `backlog_bound`, so it keeps more rounds on disk, and a conviction sums more of them again.
+**Cost.** The finality of `fleet.toml` lags three to four rounds more, because duplicates take their time from the repeats. A fleet that lacks capacity waits at `history_bound` instead of `backlog_bound`.
+Both keep more rounds on disk, and a conviction sums more of them again.
 
-**The target of 0.98 is missed.** One run of real processes on 32 cores, before the last two changes, scored 0.924. Its cores waited 1,562 s for their host, in 6,455 s of CPU time, and stalls outside any conviction cost about two rounds.
+**The target of 0.98 is missed on real processes.** One run of real processes on 32 cores, before the last two changes, scored 0.924. Its cores waited 1,562 s for their host, in 6,455 s of CPU time, and stalls outside any conviction cost about two rounds.
 
 | Conviction on real processes | Accepted | Challenge | Verdict | Summed again, and reopened | Late by |
 |---|---|---|---|---|---|
