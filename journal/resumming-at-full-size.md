@@ -32,14 +32,17 @@ The limit hashes 6 GB/s and moves 15 GB/s. That is one run of each side. The agg
 **All three members of the first group shared their cores with replicas.** Node *i* of each role runs on machine *i*, and a group had consecutive aggregators. Groups 0 and 1 thus held
 all five replicas. After the loss of the leader's machine, both survivors of its group had a replica, and one had the new leader. They were the 32 s and the 51 s.
 
-`init` now rotates the machines, so that each of those groups has one replica's machine. A majority of every group then has no replica, and after the loss of a replica's machine, neither survivor has one.
+One commit let `init` rotate the machines, so that each of those groups has one replica's machine. A majority of every group then has no replica, and after the loss of a replica's machine, neither survivor has one.
 The loss of another machine still leaves one such member in five of the eight groups. No slice has several groups, so **this change is not timed**; by that run's figures, the last aggregator should approach the median.
 
 | Option | Verdict |
 |---|---|
 | Put the replicas on every third machine | It changes documented addresses, and how a successor's draft infers its machines |
 | Any permutation of the aggregators | An owner who lists machines in alternating zones would lose the separation of copies |
-| **A rotation within each remainder by the copy count** | Chosen. Existing runs keep their signed groups, so a run file is now compared with the counts, and no longer with the groups |
+| **A rotation within each remainder by the copy count** | Built in commit 3b3be295, and **reverted** |
+
+An independent test, by a model that had not written the code, found that the rotation separates zones only if their count equals the copy count. With five copies and three alternating zones a group had
+three or four copies in one zone, instead of two, and the loss of that zone stopped eight real machines. The run at full size had the rotation, and its tail remained. Groups are consecutive again.
 
 **The replacement downloaded from the two members that the commits waited for.** It cannot report before it has every update, 735 MB per stripe and round. A member that needs more than an eighth of
 its weights' size now waits for the new commits, for at most a quarter of a round after the latest one, and not at all if its peers are no majority.

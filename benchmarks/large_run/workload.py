@@ -138,8 +138,6 @@ def _assign_buckets(owner: Owner, options: argparse.Namespace) -> None:
     """The groups are disjoint, so each can have an archive server of its own."""
     archives = [read_settings(file, ArchiveSettings) for file in options.archives]
     mirror = options.mirror and read_settings(options.mirror, MirrorSettings)
-    groups = dict.fromkeys(owner.run.manifest.stripe_groups)
-    group_indexes = {member: index for index, group in enumerate(groups) for member in group}
     for index in range(owner.run.manifest.aggregator_count):
         directory = owner.directory.get_node_directory(NodeRole.AGGREGATOR.format_name(index))
         config = directory.read_config()
@@ -148,7 +146,7 @@ def _assign_buckets(owner: Owner, options: argparse.Namespace) -> None:
         if archives:
             aggregator = replace(
                 aggregator,
-                archive=archives[group_indexes[index] % len(archives)],
+                archive=archives[index // COPY_COUNT % len(archives)],
                 is_archive_replicated=True,
                 retention_rounds=options.retention_rounds,
                 archive_sums=bool(options.retention_rounds),

@@ -1,24 +1,14 @@
-from collections import Counter
-from itertools import chain
 from unittest.mock import Mock
 
 import pytest
 
-from roundledger.owner.setup import placement as placement_module
-from roundledger.owner.setup.creation import create_run
-from roundledger.owner.setup.fixed_settings import check_fixed_settings
 from roundledger.owner.setup.placement import (
     MAX_IMBALANCE,
     choose_aggregator_count,
     choose_stripe_count,
     plan_placement,
 )
-from roundledger.owner.setup.settings import (
-    ClusterSettings,
-    RunSettings,
-    TrainingSettings,
-)
-from roundledger.protocol.beacon import SEGMENT_LENGTH
+from roundledger.owner.setup.settings import ClusterSettings
 
 
 def test_referee_machines_run_only_referees():
@@ -74,37 +64,3 @@ def test_stripes_load_the_given_machines_evenly(
     machines = tuple(f"m{index}" for index in range(machine_count))
     cluster = ClusterSettings(machines=machines, copy_count=3)
     assert choose_stripe_count(cluster, parameter_count, requested_count) == stripe_count
-
-
-@pytest.mark.parametrize(
-    ("machine_count", "copy_count", "process_count", "max_replica_count"),
-    [(24, 3, 1, 1), (15, 3, 2, 1), (9, 3, 1, 2), (25, 5, 1, 1), (16, 3, 1, 2), (40, 5, 1, 1)],
-)
-def test_the_machines_of_the_replicas_are_spread_over_the_groups(
-    machine_count, copy_count, process_count, max_replica_count
-):
-    machines, aggregator_count = (
-        tuple(f"m{index}" for index in range(machine_count)),
-        process_count * machine_count,
-    )
-    cluster = ClusterSettings(machines, 5, aggregator_count, copy_count)
-    groups = plan_placement(cluster, aggregator_count).stripe_groups
-    machine_groups = [{index % machine_count for index in group} for group in groups]
-    assert set(map(len, machine_groups)) == {copy_count}
-    assert Counter(chain(*groups)) == dict.fromkeys(range(aggregator_count), copy_count)
-    assert max(len(group & set(range(5))) for group in machine_groups) == max_replica_count
-    if machine_count % copy_count == 0:
-        assert {len({i % copy_count for i in group}) for group in machine_groups} == {copy_count}
-
-
-def test_run_file_of_an_earlier_release_still_matches_its_consecutive_groups(tmp_path, monkeypatch):
-    machines = tuple(f"m{index}.invalid" for index in range(6))
-    with monkeypatch.context() as patch:
-        patch.setattr(placement_module, "_spread_replica_machines", lambda groups, *_: groups)
-        settings = RunSettings(
-            training=TrainingSettings("synthetic", stripe_count=2),
-            cluster=ClusterSettings(machines, 3, copy_count=3, beacon_length=SEGMENT_LENGTH),
-        )
-        owner = create_run(tmp_path, settings)
-    assert plan_placement(settings.cluster, 2).stripe_groups != owner.run.manifest.stripe_groups
-    assert check_fixed_settings(owner.directory.run_file_path, settings) == owner.run.manifest

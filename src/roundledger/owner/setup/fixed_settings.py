@@ -9,7 +9,6 @@ from roundledger.owner.directory import RunDirectory
 from roundledger.owner.setup.placement import (
     choose_aggregator_count,
     choose_stripe_count,
-    count_group_members,
     plan_placement,
 )
 from roundledger.owner.setup.settings import RunSettings
@@ -93,13 +92,11 @@ def _iterate_fixed_values(
     # Releases up to 0.4.0 chose three copies for the five default replicas.
     if len(manifest.stripe_groups[0]) == 3 and not (cluster.copy_count or cluster.replica_count):
         cluster = replace(cluster, copy_count=3)
-    signed_counts = count_group_members(manifest.stripe_groups)
-    counts = count_group_members(plan_placement(cluster, recipe.stripe_count).stripe_groups)
-    if counts != signed_counts:  # Releases up to 0.3.0 chose one process per machine.
+    groups = plan_placement(cluster, recipe.stripe_count).stripe_groups
+    if groups != manifest.stripe_groups:  # Releases up to 0.3.0 chose one process per machine.
         cluster = choose_aggregator_count(cluster, recipe)
-        counts = count_group_members(plan_placement(cluster, recipe.stripe_count).stripe_groups)
-    yield "aggregator_count", counts[0], signed_counts[0]
-    yield "copy_count", counts[1], signed_counts[1]
+        groups = plan_placement(cluster, recipe.stripe_count).stripe_groups
+    yield "the aggregators of each stripe", groups, manifest.stripe_groups
 
 
 def check_fixed_settings(run_file_path: Path, settings: RunSettings) -> Manifest | None:

@@ -112,7 +112,6 @@ def plan_placement(cluster: ClusterSettings, stripe_count: int) -> Placement:
             nodes.append(NodeLocation(role, index, host, port))
             used_port_counts[host] += 2
     stripe_groups = compute_stripe_groups(stripe_count, aggregator_count, copy_count)
-    stripe_groups = _spread_replica_machines(stripe_groups, len(hosts), cluster.count_replicas())
     _check_separate_machines(stripe_groups, len(hosts))
     uses_tls = cluster.tls_on_loopback or not is_loopback(hosts[0])
     return Placement(tuple(nodes), stripe_groups, uses_tls)
@@ -153,36 +152,6 @@ def choose_aggregator_count(cluster: ClusterSettings, recipe: Recipe) -> Cluster
     if process_count <= 1 or base_count % len(cluster.machines):
         return cluster
     return replace(cluster, aggregator_count=process_count * base_count, copy_count=copy_count)
-
-
-def count_group_members(stripe_groups: tuple[tuple[int, ...], ...]) -> tuple[int, int]:
-    """Return the aggregator count and the copy count. Equal ones can have other groups."""
-    return 1 + max(map(max, stripe_groups)), len(stripe_groups[0])
-
-
-def _spread_replica_machines(
-    stripe_groups: tuple[tuple[int, ...], ...], machine_count: int, replica_count: int
-) -> tuple[tuple[int, ...], ...]:
-    """Renumber the members, so that the replicas' machines are in different groups.
-
-    A commit waits for a majority of each group, and those machines are the busiest. A machine's
-    index keeps its remainder by the copy count, so alternating zones still separate the copies.
-    See journal/resumming-at-full-size.md.
-    """
-    aggregator_count, copy_count = count_group_members(stripe_groups)
-    machine_count = min(machine_count, aggregator_count)
-    if machine_count <= replica_count or aggregator_count % machine_count:
-        return stripe_groups
-    rotation = -(-replica_count // copy_count)
-
-    def renumber_member(index: int) -> int:
-        machine_index = index % machine_count
-        position, remainder = divmod(machine_index, copy_count)
-        candidates = range(remainder, machine_count, copy_count)
-        new_index = candidates[(position - remainder * rotation) % len(candidates)]
-        return index - machine_index + new_index
-
-    return tuple(tuple(map(renumber_member, group)) for group in stripe_groups)
 
 
 def _check_separate_machines(

@@ -16,12 +16,7 @@ from roundledger.owner.ordering.signing import Owner
 from roundledger.owner.requests import STATUS_TIMEOUT_MS
 from roundledger.owner.servers.credentials import read_certified_host
 from roundledger.owner.servers.referees import apply_membership
-from roundledger.owner.setup.placement import (
-    LOOPBACK_HOST,
-    count_group_members,
-    normalize_host,
-    plan_placement,
-)
+from roundledger.owner.setup.placement import LOOPBACK_HOST, normalize_host, plan_placement
 from roundledger.owner.setup.settings import ClusterSettings, RunSettings
 from roundledger.protocol.api.health import MATCH_HOST, HostQuery, HostRequest
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
@@ -153,11 +148,10 @@ def _copy_archive_secret(
 def _apply_groups(cluster: ClusterSettings, manifest: Manifest) -> ClusterSettings:
     """Keep unset counts where possible, so that they follow an edit of the draft."""
     groups = manifest.stripe_groups
-    counts = count_group_members(groups)
     with suppress(ConfigurationError):
-        if count_group_members(plan_placement(cluster, len(groups)).stripe_groups) == counts:
+        if plan_placement(cluster, len(groups)).stripe_groups == groups:
             return cluster
-    return replace(cluster, aggregator_count=counts[0], copy_count=counts[1])
+    return replace(cluster, aggregator_count=1 + max(map(max, groups)), copy_count=len(groups[0]))
 
 
 def _apply_aggregator_count(
