@@ -35,8 +35,20 @@ class DrawGate:
         self._open_event.set()
 
     async def wait_for_turn(self, command: Command) -> None:
-        if _invalidates_draws(command):
+        if _invalidates_draws(command) and not self._is_near_finality(command):
             await wait_for_event(self._open_event, MAX_PROPOSAL_DELAY_MS)
+
+    def _is_near_finality(self, command: Command) -> bool:
+        """Return whether `command` is a challenge that a `Finalize` could overtake in its wait."""
+        if not isinstance(command, OpenDispute):
+            return False
+        state = self._state
+        round_ = state.rounds.get(command.challenge.body.header.body.slot.round_number)
+        if round_ is None or round_.window_start_ms is None:
+            return False
+        window_end_ms = round_.window_start_ms + state.get_window_ms(round_)
+        # The latest entry's time can be older than the leader's clock.
+        return window_end_ms - state.time_ms <= MAX_PROPOSAL_DELAY_MS + state.policy.round_ms
 
     def record_proposal(self, command: Command, log_index: int) -> None:
         if _invalidates_draws(command):
