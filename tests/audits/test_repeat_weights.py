@@ -84,6 +84,27 @@ def test_old_repeats_follow_first_audits_until_their_round_awaits_only_them():
     assert (1, 0) in [(slot.round_number, slot.host_index) for slot in slots]
 
 
+def test_key_whose_repeat_times_out_counts_as_overdue():
+    script = create_script(host_count=40, auditor_count=4, revision=3)
+    script.run_planner()
+    script.run_rounds()
+    for _ in range(2):
+        script.answer_audits(lambda index, task: task.reason is AuditReason.SAMPLE)
+        script.run_planner()
+    set_weights(script, script.auditors)
+    queues, planner = group_audit_tasks(script.state), script.planner._tracker._timeouts
+    repeats = {
+        (task.contribution_id, index)
+        for index, tasks in queues.items()
+        for task in tasks
+        if task.reason is AuditReason.REPEAT
+    }
+    timeouts = planner.plan_timeouts(script.state.time_ms + 10 * ROUND_MS)
+    timed_out = repeats & {(item.contribution_id, item.auditor_index) for item in timeouts}
+    assert timed_out
+    assert {index for _, index in timed_out} <= planner.overdue_rounds.keys()
+
+
 def divide_among_hosts(duties):
     count = len(duties)
     devices, lengths = Devices(np.array(duties), np.ones(count, bool)), np.zeros(count, np.int64)

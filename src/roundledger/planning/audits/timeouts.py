@@ -75,12 +75,10 @@ class TimeoutPlanner:
         is_lapse |= self._compute_silence_ends_ms(auditors, assigned_ms) <= time_ms
         is_urgent = table.contributions["audit_reason"][rows] <= ReasonCode.SCREEN.value
         is_urgent &= select_unanswered(table, rows)
-        # Such a repeat waits for every first audit, so its age says nothing about its auditor.
+        # Such a repeat waits for every first audit, so only its timeout counts against its auditor.
         is_deferred = queued.has_pass[due] & bool(state.audits.pool.repeat_weights)
         is_old = queued.round_numbers[due] + DEFERRED_ROUND_COUNT < state.last_opened_round
         is_urgent |= is_old & ~is_deferred
-        urgent_indexes = table.list_indexes(auditors[is_urgent])
-        self.overdue_rounds |= dict.fromkeys(urgent_indexes, state.last_opened_round)
 
         rounds, offsets = state.rounds.values(), queued.round_numbers[due] - state.final_round - 1
         pool = state.audits.pool
@@ -96,6 +94,8 @@ class TimeoutPlanner:
             is_last = np.array([awaits_last_audits(state, i, LAST_REPEAT_PERCENT) for i in rounds])
             is_late |= is_deferred & is_last[offsets]
         is_selected = is_lapse | is_late
+        overdue_indexes = table.list_indexes(auditors[is_urgent | (is_deferred & is_selected)])
+        self.overdue_rounds |= dict.fromkeys(overdue_indexes, state.last_opened_round)
         columns = table.list_ids(rows[is_selected]), table.list_indexes(auditors[is_selected])
         return tuple(map(AuditTimeout, *columns, is_lapse[is_selected].tolist()))
 
