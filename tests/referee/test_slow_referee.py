@@ -1,5 +1,8 @@
 """A referee that needs longer than a round's way to finality still ends trials and reports."""
 
+import asyncio
+from unittest.mock import AsyncMock
+
 from roundledger.harness.behaviors import CorruptOperation
 from roundledger.protocol.api.watching import REPORT_FAKE, FakeReport
 from roundledger.protocol.orders import Revoke
@@ -14,6 +17,7 @@ from tests.referee.test_final_audits import (
     create_paced_cluster,
     finalize_one_fake,
 )
+from tests.referee.test_final_fakes import create_audited_cluster
 from tests.referee.test_incidents import HONEST_COUNT, Incident
 from tests.replica.test_due_rechecks import submit_order
 
@@ -45,3 +49,22 @@ def test_referee_that_is_never_idle_executes_a_report():
         )
 
     assert cluster.loop.run(run_scenario()).advisories[0].slot.round_number == FAKE_ROUND
+
+
+def test_idle_workers_take_the_audits_that_hold_finality(monkeypatch):
+    """Without an auditor, the referee has every audit, and is slower than the rounds."""
+    cluster = create_audited_cluster(8)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        await asyncio.sleep(ROUND_MS / 1000)
+        referee = cluster.nodes["referee-0"]
+        referee.engine.pace = lambda job: 2 * ROUND_MS / 1000
+        execute_slot = AsyncMock(wraps=referee.confirmer.execute_slot)
+        monkeypatch.setattr(referee.confirmer, "execute_slot", execute_slot)
+        for index in range(8):
+            cluster.start_participant(index)
+        await cluster.wait_for_state(lambda state: state.final_round >= 3, 100 * ROUND_MS)
+        return execute_slot.await_count
+
+    assert cluster.loop.run(run_scenario()) >= 4

@@ -270,9 +270,16 @@ class Judge:
         return await self._evaluator.confirm_result(case)
 
     async def _execute_once(self, case: Case) -> SlotResult:
-        records = list_header_records(self._follower.state, case.header.body)
+        state = self._follower.state
+        records = list_header_records(state, case.header.body)
         is_struck = any(item.strike_index and item.finding is None for item in records)
-        if is_struck or self._follower.state.list_disputes(case.header.body):
+        round_ = state.rounds.get(case.slot.round_number)
+        is_overdue = (
+            round_ is not None
+            and round_.window_start_ms is not None
+            and round_.window_start_ms + state.get_window_ms(round_) <= state.time_ms
+        )
+        if is_struck or is_overdue or state.list_disputes(case.header.body):
             return await self._evaluator.check_urgent_case(case)
         execution = await self._evaluator.execute_slot(
             case.slot, case.stripe_weights, case.named_digest
