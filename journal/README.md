@@ -26,6 +26,22 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Gateways for aggregators](aggregator-gateways.md)
 - [The timeline of a round](timeline-of-a-round.md)
 - [Where replicas spend their time with a large fleet](large-fleet-profile.md)
+- [Batches of large uploads](batches-of-large-uploads.md)
+- [A sum's digest before the seal](digest-before-the-seal.md)
+- [The step in one pass](fused-step.md)
+- [The order of a process's hashes](order-of-hashes.md)
+- [From the seal to the commit, and the CPU time of a round](server-cpu-at-full-size.md)
+- [Summing rounds again: the tail, and the work](resumming-at-full-size.md)
+- [The full size after the work on rollbacks and commits](full-size-after-the-rollback-work.md)
+- [Two hundred convictions in one round](conviction-bursts.md)
+- [A recomputed round at the pace of a new one](recomputation-at-scale.md)
+- [Convictions among 20,000 hosts on separate machines](twenty-thousand-hosts.md)
+- [The pace of 20,000 hosts in rounds of 5 s](pace-of-twenty-thousand-hosts.md)
+- [First audits before repeats](first-audits-before-repeats.md)
+- [Goodput with every pass repeated](goodput-with-every-pass-repeated.md)
+- [Bursts of faulty keys with slow referees](referee-bursts.md)
+- [A game needed another execution by each party](games-from-signed-traces.md)
+- [Why two late fakes on slow links cost over 5%](late-fakes-on-slow-links.md)
 
 ### The ledger
 
@@ -71,7 +87,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Ranking outliers across screens](screen-scores.md)
 - [Verdicts of ancestors and successors](verdicts-of-related-runs.md)
 - [Idle capacity against collusion](required-repeats.md)
-- [Loading the initial weights before round 1 (failed attempt)](early-initial-weights.md)
+- [Loading the initial weights for round 1](early-initial-weights.md)
 - [Spares against duplicates](spares-against-duplicates.md)
 - [A volunteer asks the referee about a mismatch](volunteers-ask-the-referee.md)
 
@@ -416,6 +432,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Auditors that do not audit, and keys that get no audits](auditors-that-do-not-audit.md)
 - [An audit on a lost base stopped finality for good](audits-on-a-lost-base.md)
 - [A recomputed round never sealed although an honest key could work](blocked-recomputation.md)
+- [A challenge could wait until its round was final](challenge-behind-the-draws.md)
 - [The history checker rejected a correct `invalid`](challenge-of-a-damaged-header.md)
 - [`audit --round` gave no verdict, or a wrong one](challenge-outcomes.md)
 - [One false challenge made a run with two work levels unreplayable](claim-signature-suffix.md)
@@ -427,6 +444,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [A key's 65th equivocation was dropped](deferred-suspicions.md)
 - [A round became final while the repeat that exposed a colluder was in dispute](dispute-of-abandoned-work.md)
 - [One wrong value in the leader made a ledger fail its replay](draw-inputs.md)
+- [A hint was executed until its round was final, and held that round](endless-hint.md)
 - [With a slow referee, a key on probation never returned](endless-trials.md)
 - [Clones of an honest key were convicted on a random slot](equivocation-on-a-varying-slot.md)
 - [Safety depended on the fleet's idle time](every-pass-repeated.md)
@@ -460,6 +478,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [An auditor uploaded an update](slot-offered-to-an-auditor.md)
 - [Why seed 52001615 exceeded the simulator's limit on progress](slow-finality-of-one-seed.md)
 - [A failover dropped the spare audits](spares-after-a-failover.md)
+- [A referee that doubted itself kept a wrong volunteer waiting](stale-doubt-of-the-referee.md)
 - [Reports of absent headers starved a watcher's true report](starved-reports.md)
 - [Suspected fakes kept the referee from getting a reference](suspected-fakes-without-references.md)
 - [A test needed one fake to escape the sample](timed-fakes-and-the-sample.md)
@@ -472,6 +491,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Silent auditors limited a sampled version 1 run to one coverage audit in 40 round lengths](version-1-silent-auditors.md)
 - [A varying slot stopped a version 1 run for good](version-1-varying-slots.md)
 - [Replicas counted all voided passes again for each certificate](voided-pass-counts.md)
+- [Keys that withhold repeats slow a busy run (open)](withheld-repeats.md)
 - [One wrong value in a referee's program struck honest work](wrong-program-in-a-referee.md)
 - [One wrong run id convicted an honest host](wrong-run-id-in-a-referee.md)
 
@@ -522,6 +542,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Nothing reported a replica whose history directory failed](unreported-history-errors.md)
 - [Leads about audits and finality that showed no bug](unreproduced-ledger-leads.md)
 - [A power cut emptied an added replica's beacon key](unsynced-files-of-an-added-node.md)
+- [Confirming verdicts stalled the leader](verdicts-stalled-the-leader.md)
 - [One failure during a promotion stopped the run](voter-lost-during-a-promotion.md)
 - [Each conviction read the whole history, and withheld certificates meanwhile](work-index.md)
 - [Wrong counters, settings and keys](wrong-counters.md)
@@ -579,6 +600,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Which admitted faults are limits, and which are open bugs](limits-and-open-bugs.md)
 - [The live upgrade could not start from 0.4.0](live-upgrade-from-a-compatible-release.md)
 - [`loadtest` failed in a run with retention](loadtest-retention.md)
+- [Four tests on real processes failed in one CI run](tests-that-failed-under-load.md)
 
 ### Commands, orders and keys
 
@@ -615,6 +637,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [`init` signed a Parquet file whose checksum showed damage](parquet-page-checksums.md)
 - [`plan` counted no space for rollbacks](plan-omitted-rollbacks.md)
 - [A rollback made a healthy leader report a wrong value](plans-checked-before-their-confirmation.md)
+- [The dashboard hid a presumption's recomputation, and failed on its finding](presumptions-on-the-dashboard.md)
 - [Orders that replicas refuse](refused-orders.md)
 - [Two faults of a command that repeats an unconfirmed order](repeated-unconfirmed-orders.md)
 - [A replaced server certificate stayed valid](replaced-server-certificates.md)
