@@ -21,7 +21,7 @@ It had 94 required audits, 67 of them of abandoned contributions, and logged 104
 
 **A wrong guess** was that executions were repeated or spent on presumed work. A trace showed one per case on both lanes; some slots had a larger work factor. The workers, however, were idle: they took only struck and disputed work.
 
-**Fix.** They now also take the audits of a round whose window has ended. With the fix enabled only from second 10 on, so that the queue is the same, the seed ends after 24 s. That overstates the gain, which on real
-machines is at most twofold and needs cores for the workers. It was not timed there, and a conviction's confirmation may now wait for one such audit. The limit stays for a referee that is slower still.
+**Fix.** They now also take the audits of a round whose window has ended. With the fix enabled only from second 10 on, so that the queue is the same, the seed ends after 24 s. That overstates the gain, because simulated workers take no time. On real
+machines it is at most twofold and needs cores for the workers. It was not timed there, and a conviction's confirmation may now wait for one such audit. The limit stays for a referee that is slower still.
 
 **Test.** `test_idle_workers_take_the_audits_that_hold_finality`.
