@@ -2,12 +2,14 @@
 
 python -m experiments.live_upgrade RELEASED/.venv/bin/roundledger DIRECTORY
 
-The old release creates the run and supplies its load. If its protocol is older, its volunteers must
-be told to upgrade. They must finish the run with this release and the same state directories.
+The old release creates the run. From 0.4.0 on, the load of `upgrade_load` continues to the last
+round, and the history checker judges it. The load of an earlier release ends at the upgrade, and
+its volunteers must be told to upgrade. All volunteers must finish the run with this release and
+the same state directories.
 """
 
 import json
-import shlex
+import signal
 import subprocess
 import sys
 import time
@@ -16,10 +18,20 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from benchmarks.reporting import create_parser, print_progress, print_result
+from roundledger.harness.loadtest.history import read_summary
+from roundledger.harness.loadtest.runner import HISTORY_DIRECTORY
 from roundledger.owner.ordering.signing import Owner
 
 SCENARIO_PATH = Path(__file__).parents[1] / "scenarios" / "upgrade.toml"
 NEW_COMMAND = [sys.executable, "-m", "roundledger"]
+LOAD_COMMAND = [sys.executable, "-m", "experiments.upgrade_load"]
+LOAD_REPORT_FIELDS = (
+    "violation_messages",
+    "due_slots",
+    "lost_due_slots",
+    "fakes_finalized",
+    "convicted_participants",
+)
 VOLUNTEER_COUNT = 4
 TIMEOUT_SECONDS = 600
 # The first release whose volunteers speak this release's protocol.
@@ -38,13 +50,14 @@ def read_release(command):
 
 
 class LiveUpgrade(ExitStack):
-    def __init__(self, old_command, scenario_path, directory):
+    def __init__(self, old_executable, scenario_path, directory):
         super().__init__()
-        self._old_command, self._directory = old_command, directory
+        self._old_command, self._directory = [old_executable], directory
+        self._scenario_path = scenario_path
         self._run_path = directory / "run"
         self._load_arguments = "loadtest", scenario_path, "--directory", self._run_path
         directory.mkdir(parents=True)
-        subprocess.run([*old_command, *self._load_arguments, "--create-only"], check=True)
+        subprocess.run([old_executable, *self._load_arguments, "--create-only"], check=True)
         owner = Owner(self._run_path)
         self._url = owner.directory.read_urls().urls["replica-0"]
         self._key_options = "--owner-key", owner.key.public_key.hex()
@@ -54,7 +67,7 @@ class LiveUpgrade(ExitStack):
         is_compatible = read_release(old_command) >= FIRST_COMPATIBLE_RELEASE
         nodes = self._start_nodes(old_command)
         self._wait_for_status(lambda status: status["is_serving"])
-        load = self._start_process("load", old_command, *self._load_arguments, "--attach", "--json")
+        load = self._start_load(is_compatible)
         self._wait_for_status(lambda status: status["head_round"])
         options = "--role", "both", "--count", VOLUNTEER_COUNT
         report = run_command(old_command, "invite", self._run_path, *options)
@@ -65,7 +78,7 @@ class LiveUpgrade(ExitStack):
         )
         print_progress(f"upgrading at head_round={status['head_round']}")
         stop_seconds = time.monotonic()
-        for process in (*nodes, load):
+        for process in nodes if is_compatible else (*nodes, load):
             process.terminate()
         exit_codes = {node.wait(TIMEOUT_SECONDS) for node in nodes}
         self._start_nodes(NEW_COMMAND, ("replica", "aggregator"))
@@ -74,6 +87,8 @@ class LiveUpgrade(ExitStack):
         # Only now, so that resumed_status shows whether the dispute was still open.
         self._start_nodes(NEW_COMMAND, ("referee",))
         outage_seconds = time.monotonic() - stop_seconds
+        if is_compatible:
+            load.send_signal(signal.SIGUSR1)
         for volunteer in volunteers:
             if is_compatible:
                 volunteer.terminate()
@@ -83,7 +98,8 @@ class LiveUpgrade(ExitStack):
             self._start_volunteer(NEW_COMMAND, *item)
         final_status = self._wait_for_status(lambda status: status["is_run_complete"])
         indexes = report.get("participant_indexes") or map(self._fetch_index, report["invite_ids"])
-        result = {
+        load_result = self._check_load(load) if is_compatible else {}
+        result = load_result | {
             "upgrade_round": status["head_round"] + 1,
             "open_disputes_after_upgrade": resumed_status["open_dispute_count"],
             "outage_seconds": round(outage_seconds, 1),
@@ -94,9 +110,30 @@ class LiveUpgrade(ExitStack):
         }
         return result | {
             "is_passed": exit_codes == {0}
+            and load_result.get("is_load_passed", True)
             and result["open_disputes_after_upgrade"] > 0
             and result["volunteers_told_to_upgrade"] == (0 if is_compatible else VOLUNTEER_COUNT)
             and result["volunteers_in_last_round"] == VOLUNTEER_COUNT
+        }
+
+    def _start_load(self, is_compatible):
+        if not is_compatible:
+            return self._start_process("load", self._old_command, *self._load_arguments, "--attach")
+        old_python = self._old_command[0].with_name("python")
+        arguments = old_python, self._scenario_path, self._run_path, "--json"
+        return self._start_process("load", LOAD_COMMAND, *arguments)
+
+    def _check_load(self, load):
+        """No check may fail, and exactly the scenario's cheaters must be convicted."""
+        if load.wait(TIMEOUT_SECONDS):
+            raise subprocess.CalledProcessError(load.returncode, load.args)
+        report = json.loads((self._directory / "load.out").read_text().splitlines()[-1])
+        truths = read_summary(self._run_path / HISTORY_DIRECTORY).participants
+        cheater_indexes = [truth.participant_index for truth in truths if not truth.is_honest]
+        return {name: report[name] for name in LOAD_REPORT_FIELDS} | {
+            "is_load_passed": not report["violations"]
+            and not report["fakes_finalized"]
+            and report["convicted_participants"] == cheater_indexes
         }
 
     def _start_process(self, name, command, *arguments):
@@ -157,11 +194,11 @@ class LiveUpgrade(ExitStack):
 
 def main():
     parser = create_parser(__doc__)
-    parser.add_argument("old_command", type=shlex.split, help="`roundledger` of an earlier release")
+    parser.add_argument("old_executable", type=Path, help="`roundledger` of an earlier release")
     parser.add_argument("directory", type=Path, help="a new directory for the run and the logs")
     parser.add_argument("--scenario", type=Path, default=SCENARIO_PATH, help="the load")
     arguments = parser.parse_args()
-    with LiveUpgrade(arguments.old_command, arguments.scenario, arguments.directory) as upgrade:
+    with LiveUpgrade(arguments.old_executable, arguments.scenario, arguments.directory) as upgrade:
         result = upgrade.run()
     print_result(result, arguments.json)
     return not result["is_passed"]
