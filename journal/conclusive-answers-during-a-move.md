@@ -13,3 +13,9 @@ Outside a move the rule is unchanged. For an even size it asks for one answer mo
 **Cost.** None.
 
 **Test.** `tests/aggregator/test_moves.py`: both moves, and a comparison with the enumerated quorums for groups of one to five.
+
+## The margin of an even group
+
+A review of this fix, by a model that had not written the code, noticed that a move dropped that extra answer. A member of a group of two with an empty disk then took its own lack of an update for conclusive while its peer was silent,
+and could re-execute it or go without a backup. A member now keeps the margin among the present members, and former groups need only the intersection, because their leavers may be dead.
+`test_member_of_an_even_group_does_not_count_its_own_disk_during_a_move` shows it. The cost is that such a member's repairs wait for its peer, as they do outside a move.

@@ -386,6 +386,20 @@ async def test_a_dead_member_of_a_group_of_two_is_replaced():
     await cluster.check_all_rounds(2)
 
 
+@pytest.mark.parametrize("size", [2, 4])
+@pytest.mark.parametrize("move", [None, Move(1, 0, 9, (), 0), Move(1, 0, None, (7,), 0)])
+def test_member_of_an_even_group_does_not_count_its_own_disk_during_a_move(size, move):
+    members = tuple(range(size))
+    state = SimpleNamespace(groups=[StripeGroup(members, members, move)])
+    context = SimpleNamespace(transport=None, is_receiving=None, node_index=size - 1)
+    peers = PeerGroup(context, SimpleNamespace(state=state), 0, 1)
+    # With this node, the silent ones were a quorum.
+    silent_names = format_aggregator_names(range(size // 2))
+    answered_names = set(peers.peer_names).difference(silent_names)
+    assert not peers.is_conclusive(answered_names)
+    assert peers.is_conclusive({*answered_names, silent_names[0]})
+
+
 @pytest.mark.parametrize("size", range(1, 6))
 def test_answers_are_conclusive_exactly_if_they_meet_each_quorum_of_each_former_group(size):
     members, leaving_indexes, own_index = tuple(range(size)), (7, 8), 9

@@ -84,9 +84,10 @@ class PeerGroup:
     def is_conclusive(self, answered_names: Collection[str]) -> bool:
         """Return whether this node and these peers include one of every quorum that may count."""
         silent_names, members = set(self.peer_names).difference(answered_names), self.member_names
-        if (move := self.group.move) is None:
-            # A group of even size needs one more answer, in case this node has lost its disk.
-            return len(silent_names) <= len(members) - self.majority
+        # A group of even size needs one more answer, in case this node has lost its disk.
+        has_margin = len(silent_names.intersection(members)) <= len(members) - self.majority
+        if (move := self.group.move) is None or (self.is_member and not has_margin):
+            return has_margin
         # Each former group had one of `leaving_indexes` at the move's position.
         alternatives = members.pop(move.position), *format_aggregator_names(move.leaving_indexes)
         return all(
