@@ -105,7 +105,7 @@ def test_header_is_accepted_once_every_stripe_is_durable():
 
 
 @pytest.mark.parametrize("is_confirmed", [True, False])
-def test_verdict_that_confirms_a_header_judges_no_pending_header_again(is_confirmed):
+def test_verdict_judges_no_pending_header_of_another_key_before_the_next_plan(is_confirmed):
     script = LedgerScript(audit={"sample_ppm": MILLION})
     script.run_rounds()
     script.open_round()
@@ -117,6 +117,8 @@ def test_verdict_that_confirms_a_header_judges_no_pending_header_again(is_confir
     assert outcome.rejection is None
     with patch.object(pending_headers, "judge_upload", wraps=pending_headers.judge_upload) as judge:
         leader.planner.observe_entry(outcome)
+        assert judge.call_count == 0
+        leader.planner._headers.count_unjudged()
     assert judge.call_count == (0 if is_confirmed else 2)
     assert (entries.Accept in leader.apply_plan()) == is_confirmed
 

@@ -43,6 +43,8 @@ class PendingHeaders:
         self._unjudged: dict[tuple[Slot, int], _PendingHeader] = {}
         # By executor index.
         self._equivocations: dict[int, EquivocationProof] = {}
+        # Whether an entry may have changed the admission of any header.
+        self._is_outdated = False
 
     def add_durable_stripe(self, signed_header: SignedHeader, stripe_index: int) -> None:
         header = signed_header.body
@@ -60,12 +62,14 @@ class PendingHeaders:
             self._unjudged[key] = pending
 
     def count_unjudged(self) -> int:
+        self._reconsider_outdated()
         return len(self._unjudged)
 
     def take_admissible(
         self, must_wait: Callable[[Header], bool] = lambda _: False
     ) -> tuple[SignedHeader, ...]:
         """Keep those that `must_wait`, and judge them again at the next call."""
+        self._reconsider_outdated()
         unjudged, self._unjudged, admissible = self._unjudged, {}, []
         for key, pending in unjudged.items():
             if self._judge_header(pending.signed_header) is not Admission.ADMISSIBLE:
@@ -78,6 +82,7 @@ class PendingHeaders:
         return tuple(admissible)
 
     def take_equivocations(self) -> list[EquivocationProof]:
+        self._reconsider_outdated()
         proofs, self._equivocations = self._equivocations, {}
         return [
             proof
@@ -86,8 +91,18 @@ class PendingHeaders:
         ]
 
     def reconsider_headers(self) -> None:
-        """Forget the settled headers, and judge the others again at the next `take_admissible`."""
-        self._reconsider_keys(list(self._headers))
+        """Judge all headers again at the next plan, however many entries precede it.
+
+        Those of convicted and pardoned keys cannot wait, because one of the entries may pardon.
+        """
+        self._is_outdated = True
+        indexes = self._state.convictions.keys() | self._state.audits.pardons.keys()
+        self._reconsider_keys([key for key in self._headers if key[1] in indexes])
+
+    def _reconsider_outdated(self) -> None:
+        if self._is_outdated:
+            self._is_outdated = False
+            self._reconsider_keys(list(self._headers))
 
     def reconsider_after_verdict(self, verdict: Verdict) -> None:
         """Referees confirm thousands of headers in a row. That changes only pardoned keys' ones."""
@@ -99,6 +114,7 @@ class PendingHeaders:
             self._reconsider_keys([key for key in self._headers if key[1] in state.audits.pardons])
 
     def _reconsider_keys(self, keys: list[tuple[Slot, int]]) -> None:
+        """Forget the settled headers, and judge the others at the next `take_admissible`."""
         settled = (*_IGNORED_ADMISSIONS, Admission.ROUND_FINAL)
         for key in keys:
             pending = self._headers[key]
