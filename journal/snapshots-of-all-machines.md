@@ -34,7 +34,7 @@ To the nodes, a snapshot equals a power cut. Two outside parties know better, an
 - If no archive and no running volunteer knows a later round, every reachable byte equals that after a power cut. Any rule that stopped the snapshot would stop each power cut.
 - An archive that knows better but is silent for longer than the wait above does not prevent the fork. An independent test of this fix, by a model that had not written the code, paused it for 30 s,
   and rounds 4 to 15 got second checkpoints. To the nodes, that equals a power cut during an outage of the archive, which must not delay rounds (`test_power_cut_needs_no_order_and_no_archive`).
-  Withholding finality until the archive answers or the owner orders `continue` would close it, at the price of that promise. It was not built. The case is an expected failure.
+  Withholding finality until the archive answers or the owner orders `continue` would close it, at the price of that promise. That was [built later](late-archive-after-a-cold-start.md).
   The same test showed that a late answer about one round proved nothing, because a snapshot finalizes the rounds that it had committed with the same results. The check now follows the archive to its last round,
   so the second history stops when the archive returns. Before, `test_late_archive_contradicts_although_the_first_round_agrees` went from round 2 to round 36. The test's script was not run again.
 - A version 1 run then repeats the draws that the lost history revealed. Waiting for `amend beacon` after a cold start would make every power cut wait for the owner.

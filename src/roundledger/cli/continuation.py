@@ -27,6 +27,7 @@ def continue_run(
 ) -> None:
     """Let replicas go on that started on copies of their latest data, as after a move.
 
+    After a start of all nodes, it also ends the wait of finality for an archive that is down.
     If the run went on after the copies were made, use `restore` instead.
     """
     from roundledger.owner.directory import RunDirectory
@@ -48,8 +49,10 @@ def continue_run(
                 "the run went on after these copies were made, as a volunteer's certificate shows; "
                 "start the nodes on their latest data directories, or run `roundledger restore`"
             )
-        if (nonce := reply.nonce) is None:
+        if (nonce := reply.nonce or reply.archive_nonce) is None:
             print_report({"orders": []}, "The run is not waiting for this order.", as_json=as_json)
             return
-    confirm_action("Confirm that the run never went on after the copies were made", is_confirmed)
+    confirm_action(
+        "Confirm that the run never went on after the data on which it started", is_confirmed
+    )
     issue_order(directory, ContinueInPlace(RestoreId(nonce=nonce)), output, as_json)

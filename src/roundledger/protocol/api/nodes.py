@@ -58,6 +58,8 @@ class AggregatorReport(CheckedMessage, frozen=True):
     has_slow_writes: bool = False
     # Of the state in which its durable headers were admissible.
     log_index: Unsigned | None = None
+    # Its archive may hold a later history than the ledger's, and no leader has ruled that out.
+    is_archive_unchecked: bool = False
 
 
 class ReportReply(CheckedReply, frozen=True):
@@ -70,6 +72,8 @@ class ReportReply(CheckedReply, frozen=True):
     neighbor_reservation: DiskReservation = DiskReservation()
     # The stripes whose members have all reported on a seal, without a majority for any result.
     split_stripes: tuple[Unsigned, ...] = ()
+    # Since the last cold start, the archive or the owner has shown that no later history exists.
+    is_history_confirmed: bool = False
 
 
 class ProposeRequest(CheckedMessage, frozen=True):

@@ -23,6 +23,8 @@ class RestoreReply(Reply, frozen=True):
     is_contradicted: bool
     # The newest that the ledger lacks, of those presented to this replica since its start.
     certificate: Certificate | None
+    # What `ContinueInPlace` must name to end the wait of finality for the archive's answer.
+    archive_nonce: Unsigned | None = None
 
 
 PRESENT_CERTIFICATE = Endpoint(

@@ -53,6 +53,8 @@ class Reporter:
         self._members = members
         self._awaits_exclusion = awaits_exclusion
         self._leadership_id = 0
+        # This process's anchor rejects any snapshot from before the confirmation.
+        self._is_history_confirmed = False
         self._reported_status: object = None
         self._next_report_ms = 0
         self._next_recomputation_ms = 0
@@ -116,7 +118,10 @@ class Reporter:
         now_ms = get_monotonic_ms()
         if has_slow_writes := self._has_slow_writes(now_ms):
             self._has_reported_slow_writes.set()
-        status = report_key, self._space.can_open_round(), has_slow_writes, holdings
+        is_unchecked = not self._is_history_confirmed and any(
+            member.guard.is_archive_unchecked for member in self._members
+        )
+        status = report_key, self._space.can_open_round(), has_slow_writes, holdings, is_unchecked
         if not unreported and status == self._reported_status and now_ms < self._next_report_ms:
             return
         report = AggregatorReport(
@@ -128,12 +133,14 @@ class Reporter:
             self._space.compute_reservation(),
             has_slow_writes,
             self._ledger.state.log_index,
+            is_unchecked,
         )
         self._reported_status = None  # A call that fails may still have reached the leader.
         reply = await self._ledger.call_replica(REPORT_STRIPES, report)
         if reply.leadership_id < leadership_id:
             raise UnavailableError(f"the report reached the deposed leader {reply.leader_name}")
         self._reported_status = status
+        self._is_history_confirmed |= reply.is_history_confirmed
         self._next_report_ms = now_ms + self._interval_ms
         self._space.neighbor_reservation = reply.neighbor_reservation
         if reply.split_stripes and now_ms >= self._next_recomputation_ms:

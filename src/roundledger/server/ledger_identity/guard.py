@@ -2,6 +2,8 @@
 
 A process is *verified* once it has rejoined a ledger that is known to be no old copy. One such
 process proves nothing later on, because the others may commit without it and then be restored.
+
+A process is *confirmed* once the archive or the owner has also ruled out a snapshot of all nodes.
 """
 
 import asyncio
@@ -56,7 +58,7 @@ def _classify_endpoint(endpoint: Endpoint[Any, Any]) -> Activity | None:
     return Activity.READ if is_read else Activity.ADVANCE
 
 
-def _find_continued_nonce(command: Command) -> int | None:
+def find_continued_nonce(command: Command) -> int | None:
     if isinstance(command, ApplyOrder) and isinstance(
         action := command.order.body.action, ContinueInPlace
     ):
@@ -87,6 +89,7 @@ class ForkGuard:
         self._anchored_index = 0
         self._anchored_groups: list[list[str]] = []
         self._verified_nonces: set[int] = set()
+        self._confirmed_nonces: set[int] = set()
         self._has_seen_fork = False
         self._polls = ChangeNotifier()
         self._deadline_ms: int | None = None
@@ -97,6 +100,11 @@ class ForkGuard:
     def find_restore_nonce(self) -> int | None:
         """Return the nonce that `ContinueInPlace` must name, if that order would end a hold."""
         return self._log.holds[-1].nonce if self._judge_holds() is Standing.RESTORED else None
+
+    def find_archive_nonce(self) -> int | None:
+        """Return the nonce with which `ContinueInPlace` would replace the archive's answer."""
+        is_open = self._judge_holds() is Standing.GENUINE and not self.is_history_confirmed()
+        return self._find_latest_nonce() if is_open else None
 
     def explain_refusal(self, activity: Activity) -> str | None:
         if activity in decisions.PERMITTED_ACTIVITIES[standing := self.judge_ledger()]:
@@ -110,11 +118,11 @@ class ForkGuard:
 
     def check_command(self, command: Command) -> None:
         """Raise `RejectedCommandError` if a hold forbids logging `command`."""
-        nonce, standing = _find_continued_nonce(command), self._judge_holds()
+        nonce, standing = find_continued_nonce(command), self._judge_holds()
         activity = Activity.ADVANCE if nonce is None else Activity.CONTINUE
         if activity not in decisions.PERMITTED_ACTIVITIES[standing]:
             raise RejectedCommandError(decisions.explain_standing(standing, ()))
-        if nonce not in (None, self.find_restore_nonce()):
+        if nonce not in (None, self.find_restore_nonce(), self.find_archive_nonce()):
             raise RejectedCommandError(
                 f"the order names nonce={nonce}, which is not that of a present restore"
             )
@@ -162,17 +170,20 @@ class ForkGuard:
 
     def build_verification(self) -> Verification:
         """Aggregators poll only the leader, and a successor may take over during their outage."""
-        self.is_verified()
+        if self.is_verified() and self.is_history_confirmed():
+            self.confirm_history()
         nonces = self._log.list_member_nonces()
         return Verification(
             tuple(nonces),
             tuple(nonce for nonce in nonces if nonce in self._verified_nonces),
             self._find_latest_nonce(),
             tuple(sorted(self._list_accepting_names())),
+            tuple(nonce for nonce in nonces if nonce in self._confirmed_nonces),
         )
 
     def merge_verification(self, verification: Verification) -> None:
         self._verified_nonces.update(verification.verified_nonces)
+        self._confirmed_nonces.update(verification.confirmed_nonces)
         if self._log.is_leader and verification.rejoin_nonce == self._find_latest_nonce():
             self._acceptances |= dict.fromkeys(
                 verification.accepting_names, verification.rejoin_nonce
@@ -185,7 +196,7 @@ class ForkGuard:
         if not log.is_available():
             return False
         if self.describe_fork():
-            self._verified_nonces, self._has_seen_fork = set(), True
+            self._verified_nonces, self._confirmed_nonces, self._has_seen_fork = set(), set(), True
             return False
         if self._has_first_start_ended():
             self._verified_nonces.add(log.nonce)
@@ -198,6 +209,15 @@ class ForkGuard:
         if is_verified and log.is_leader:
             self._verified_nonces.update(nonces)
         return is_verified
+
+    def confirm_history(self) -> None:
+        """Mark the active replicas' processes as confirmed. Only a leader knows which they are."""
+        if self._log.is_leader:
+            self._confirmed_nonces.update(self._log.list_member_nonces())
+
+    def is_history_confirmed(self) -> bool:
+        count = len(self._confirmed_nonces.intersection(self._log.list_member_nonces()))
+        return decisions.intersects_every_majority(count, len(self._log.voter_indexes))
 
     async def wait_until_verified(self) -> None:
         """Only the first requests wait. A client would hedge later ones to every replica, and a

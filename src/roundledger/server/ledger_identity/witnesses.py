@@ -118,9 +118,13 @@ class WitnessService:
     async def _get_restore(self, request: Read) -> restores.RestoreReply:
         await self._applier.synchronize()
         await self._applier.prepare_read(request)
-        nonce = self._cluster.forks.find_restore_nonce()
+        forks = self._cluster.forks
         return restores.RestoreReply(
-            self._state.position, nonce, self._is_contradicted(), self._missing
+            self._state.position,
+            forks.find_restore_nonce(),
+            self._is_contradicted(),
+            self._missing,
+            forks.find_archive_nonce(),
         )
 
     async def _check_presented(self, request: restores.PresentRequest) -> restores.PresentReply:

@@ -117,6 +117,7 @@ class Replica:
                 0 if self.state.policy.seal_when_complete else self.state.policy.round_ms
             ),
             measure_work_ms=context.measure_work_ms,
+            get_delayed_ms=lambda: self._leader.get_delayed_ms(),
         )
         signatures = SignatureCache(run, self.state)
         cluster = self._cluster = Cluster(context, self.log, self.service, self.state)

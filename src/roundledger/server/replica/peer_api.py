@@ -26,6 +26,8 @@ class Verification(Message, frozen=True):
     # The latest in its log, and the followers whose anchors that log has contained since.
     rejoin_nonce: Unsigned = 0
     accepting_names: tuple[str, ...] = ()
+    # Those of `member_nonces` that count for `ForkGuard.is_history_confirmed`.
+    confirmed_nonces: tuple[Unsigned, ...] = ()
 
 
 class LivenessReport(CheckedMessage, frozen=True):

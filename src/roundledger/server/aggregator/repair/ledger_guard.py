@@ -14,7 +14,8 @@ from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.server.problems import ProblemRegistry
 
-# A node starts after this long without the archive, and repeats the check meanwhile.
+# A node starts after this long without the archive, and repeats the check meanwhile. After a cold
+# start of all nodes, only finality waits for the result.
 ARCHIVE_TIMEOUT_MS = 2_000
 ARCHIVE_RETRY_DELAY_MS = 500
 MAX_ARCHIVE_TIMEOUT_MS = 30_000
@@ -31,6 +32,11 @@ class LedgerGuard:
         self.is_contradicted = False
         # From the round after the ledger's last final one at the start, until the archive ends.
         self._unchecked_round: int | None = None
+
+    @property
+    def is_archive_unchecked(self) -> bool:
+        """Whether the archive has, or may have, a round that the ledger lacks."""
+        return self.is_contradicted or self._unchecked_round is not None
 
     async def check_history(self, recent_round: int) -> None:
         """Raise unless the ledger extends the last stored final round, which is near that round.

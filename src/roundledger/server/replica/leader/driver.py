@@ -34,9 +34,14 @@ from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.protocol.rules import LATEST_REVISION
 from roundledger.server.ledger_identity.decisions import Activity
+from roundledger.server.ledger_identity.guard import find_continued_nonce
 from roundledger.server.replica.cluster import BRIEF_WAIT_MS, Cluster
 from roundledger.server.replica.leader.beacon_renewal import BeaconRenewer
-from roundledger.server.replica.leader.clock import CLOCK_INTERVAL_MS
+from roundledger.server.replica.leader.clock import (
+    CLOCK_INTERVAL_MS,
+    COMMIT_DELAY_CAUSE,
+    compute_max_commit_delay_ms,
+)
 from roundledger.server.replica.leader.draw_confirmation import DrawConfirmer
 from roundledger.server.replica.leader.draw_gate import DrawGate
 from roundledger.server.replica.leader.entry_checks import EntryChecker, SignatureCache
@@ -51,8 +56,6 @@ from roundledger.server.replica.state.state_checks import StateChecker
 
 # From this size on, the followers serve the polls and passes of all participants.
 MIN_SHEDDING_HOST_COUNT = 1_000
-# While a plan has not committed for this long, nobody can challenge either.
-MAX_COMMIT_DELAY_MS = 1_000
 # It exceeds a client's longest backoff, and the time in which it then presents its certificate.
 MIN_FINALITY_DELAY_MS = 5_000
 # A request that was lost without a reset holds its client for 20 s more.
@@ -109,6 +112,13 @@ class Leader:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._reveals.run())
             await self._lead_terms()
+
+    def get_delayed_ms(self) -> int:
+        """Return the ledger time that stalls and slow commits have cost in the present term."""
+        planner = self._planner
+        return (
+            planner.clock.delayed_ms if planner and planner.leadership_id == self._log.term else 0
+        )
 
     def _get_min_finality_ms(self) -> int:
         """Return the ledger time until which this process finalizes nothing.
@@ -188,6 +198,7 @@ class Leader:
             raise UnavailableError(f"aggregator {report.aggregator_index} lacks stripes {indexes}")
         verified_report = self._signatures.remove_unsigned_headers(report)
         planner.add_report(verified_report, get_monotonic_ms())
+        self._update_confirmation(planner)
         self._has_input.set()
         if verified_report is not report:
             self.failed_check_count += 1
@@ -199,7 +210,14 @@ class Leader:
             planner.leadership_id,
             planner.reports.sum_neighbor_reservations(report),
             planner.reports.list_split_stripes(report),
+            planner.is_history_confirmed,
         )
+
+    def _update_confirmation(self, planner: Planner) -> None:
+        forks = self._cluster.forks
+        planner.is_history_confirmed = forks.is_history_confirmed()
+        if not planner.is_history_confirmed and planner.reports.has_checked_archive():
+            forks.confirm_history()
 
     async def report_liveness(self, report: LivenessReport) -> LeaderView:
         planner = await self._wait_for_planner()
@@ -357,10 +375,10 @@ class Leader:
                     await self._applier.changes.wait_for_change()
             if not self._log.is_available():
                 planner.record_outage()
-            elif get_monotonic_ms() - start_ms < MAX_COMMIT_DELAY_MS:
+            elif get_monotonic_ms() - start_ms < compute_max_commit_delay_ms(state):
                 planner.advance_clock(get_monotonic_ms())
             else:
-                planner.clock.stop("no quorum of the replicas stored an entry")
+                planner.clock.stop(COMMIT_DELAY_CAUSE)
                 planner.round_blocker = Blocker("quorum", self._log.describe_commit_delay())
 
     def _observe_entry(self, outcome: Outcome) -> None:
@@ -370,6 +388,8 @@ class Leader:
             return
         self._planner.observe_entry(outcome)
         self._draw_gate.observe_entry(outcome)
+        if outcome.command and not outcome.rejection and find_continued_nonce(outcome.command):
+            self._cluster.forks.confirm_history()
         if isinstance(outcome.command, Seal):
             for cause, duration_ms in self._planner.clock.uncounted_ms.items():
                 logger.info("ledger time stood still for %d ms while %s", duration_ms, cause)

@@ -89,6 +89,8 @@ class Planner:
         # Why the leader withholds an entry that the ledger's own conditions allow.
         self.round_blocker: Blocker | None = None
         self.finality_blocker: Blocker | None = None
+        # While it is False, finality waits for the aggregators' checks of the archive.
+        self.is_history_confirmed = False
         self._state = state
         self._settings = settings
         self._audits = create_audit_planner(state, beacons)
@@ -290,7 +292,9 @@ class Planner:
         state, time_ms = self._state, self.clock.time_ms
         self.finality_blocker = None
         oldest = state.oldest_round
-        if oldest and oldest.commit and time_ms < self._min_finality_ms:
+        if not self.is_history_confirmed and (blocker := self.reports.find_archive_blocker()):
+            self.finality_blocker = blocker
+        elif oldest and oldest.commit and time_ms < self._min_finality_ms:
             message = "the leader has just started, and a volunteer may hold a later certificate"
             self.finality_blocker = Blocker("cold_start", message)
         elif (

@@ -22,6 +22,7 @@ class _Confirmation(NamedTuple):
     has_disk_space: bool
     is_rebuilding: bool
     move_progress: MoveProgress | None
+    is_archive_unchecked: bool
 
 
 class GroupReports:
@@ -48,6 +49,7 @@ class GroupReports:
                 report.has_disk_space,
                 stripe.is_rebuilding,
                 stripe.move_progress,
+                report.is_archive_unchecked,
             )
         return has_changed
 
@@ -82,6 +84,22 @@ class GroupReports:
             "storage",
             "holding the round's bytes",
             lambda item: seal_index in item.held_seal_indexes,
+        )
+
+    def has_checked_archive(self) -> bool:
+        """Return whether a majority of each group has found no later history in its archive."""
+        return not self._find_blocker("archive", "", lambda item: not item.is_archive_unchecked)
+
+    def find_archive_blocker(self) -> Blocker | None:
+        """If a group only lacks reports, `find_storage_blocker` names the absent members."""
+        items = (item for group in self._confirmations for item in group.values())
+        if not any(item.is_archive_unchecked for item in items) or self.has_checked_archive():
+            return None
+        return Blocker(
+            "archive",
+            "all nodes have started, perhaps on snapshots, and the archive has not shown that it "
+            "lacks later rounds. Make it answer or, if the data directories are the run's latest, "
+            "run `roundledger continue`",
         )
 
     def find_results(self, seal_index: int) -> tuple[StripeResult, ...] | None:

@@ -31,6 +31,9 @@ HOSTS_PER_MARGIN_MS = 15
 WORK_FACTOR = 2
 WAKEUPS_PER_PING = 3
 WORK_TEST_INTERVAL_MS = 5_000
+# A leader that loses both of these of ledger time in one period is slow, whatever its pings take.
+MAX_DELAY_MS = 2_000
+MAX_DELAY_PERIOD_FRACTION = 1 / 50
 # Load makes any leader slow. A transfer that soon leads to another has gained nothing, so the
 # next tenure is this many times longer.
 TENURE_FACTOR = 4
@@ -39,8 +42,10 @@ MAX_TENURE_MS = 1_800_000
 # Within that tenure, a leader yields only if it is slower than its predecessor was, by
 # `LATENCY_FACTOR` plus this many margins.
 EARLY_MARGIN_COUNT = 2
-# The leader takes no proposals while its successor catches up, for at most this long.
+# The leader takes no proposals while its successor catches up, for at most this long or
+# this many margins.
 TRANSFER_TIMEOUT_MS = 1_000
+MARGINS_PER_TRANSFER = 3
 # Before the first transfer for a broken connection. It doubles with each further one, because the
 # successor may be unable to keep the leadership.
 MIN_CONNECTION_DELAY_MS = 3_000
@@ -60,6 +65,25 @@ async def _take_median(measure_ms: Callable[[], Awaitable[int]]) -> int:
     return median_low(await run_concurrently(map(take_sample, range(SAMPLE_COUNT))))
 
 
+class _DelayMonitor:
+    """Sums the lost ledger time over consecutive periods of one term."""
+
+    def __init__(self, get_delayed_ms: Callable[[], int], get_period_ms: Callable[[], int]) -> None:
+        self._get_delayed_ms = get_delayed_ms
+        self._get_period_ms = get_period_ms
+        self._start_ms, self._start_delayed_ms = get_monotonic_ms(), 0
+
+    def take_excess(self) -> bool:
+        """Return whether the present period has lost too much. That starts the next one."""
+        now_ms, delayed_ms = get_monotonic_ms(), self._get_delayed_ms()
+        period_ms = self._get_period_ms()
+        max_delay_ms = max(MAX_DELAY_MS, MAX_DELAY_PERIOD_FRACTION * period_ms)
+        is_exceeded = delayed_ms - self._start_delayed_ms >= max_delay_ms
+        if is_exceeded or now_ms - self._start_ms >= period_ms:
+            self._start_ms, self._start_delayed_ms = now_ms, delayed_ms
+        return is_exceeded
+
+
 class LeadershipTransfer:
     def __init__(
         self,
@@ -70,11 +94,14 @@ class LeadershipTransfer:
         min_margin_ms: int = 0,
         get_period_ms: Callable[[], int] = int,
         measure_work_ms: Callable[[], int] = int,
+        get_delayed_ms: Callable[[], int] = int,
     ) -> None:
         """Load comes in bursts with the period `get_period_ms`, so shorter delays do not count.
 
         `measure_work_ms` blocks for a fixed computation, and returns its duration.
+        `get_delayed_ms` returns the ledger time that this leader has lost in its term.
         """
+        self._get_delayed_ms = get_delayed_ms
         self._measure_work_ms = measure_work_ms
         self._next_work_test_ms = 0
         self._get_period_ms = get_period_ms
@@ -179,6 +206,7 @@ class LeadershipTransfer:
         if self._request and self._request.term + 1 == term:
             min_tenure_ms, previous_ms = self._request.min_tenure_ms, self._request.latency_ms
         slow_count, fast_ms = 0, start_ms
+        delays = _DelayMonitor(self._get_delayed_ms, self._get_period_ms)
         while log.is_leader and log.term == term:
             await asyncio.sleep(PROBE_INTERVAL_MS / 1000)
             tenure_ms, max_ms = get_monotonic_ms() - start_ms, self._get_margin_ms()
@@ -188,13 +216,15 @@ class LeadershipTransfer:
             slow_count = slow_count + 1 if latency_ms > self._get_margin_ms() else 0
             fast_ms = fast_ms if slow_count else get_monotonic_ms()
             is_brief = get_monotonic_ms() - fast_ms < min(self._get_period_ms(), MAX_PERIOD_MS)
-            if latency_ms <= max_ms or slow_count < MIN_SLOW_PROBE_COUNT or is_brief:
+            is_slow = latency_ms > max_ms and slow_count >= MIN_SLOW_PROBE_COUNT and not is_brief
+            is_delaying = delays.take_excess() and tenure_ms >= min_tenure_ms
+            if not (is_slow or is_delaying):
                 continue
             own_ms, local_ms, best_ms, best_index = await self._compare_latencies()
             limit_ms = max(max_ms, LATENCY_FACTOR * best_ms + self._get_margin_ms())
             # The leader's own work would delay a successor as much, unless its machine is faster.
-            if own_ms - local_ms > limit_ms or (
-                own_ms > limit_ms and await self._has_faster_machine(best_index)
+            if (is_slow and own_ms - local_ms > limit_ms) or (
+                (is_delaying or own_ms > limit_ms) and await self._has_faster_machine(best_index)
             ):
                 logger.warning(
                     "transferring its leadership to replica %d, "
@@ -244,13 +274,14 @@ class LeadershipTransfer:
         self, successor_index: int, request: endpoints.TakeOverRequest
     ) -> None:
         log, name = self._log, NodeRole.REPLICA.format_name(successor_index)
+        timeout_ms = max(TRANSFER_TIMEOUT_MS, MARGINS_PER_TRANSFER * self._get_margin_ms())
         with suppress(RequestError, TimeoutError):
             async with (
-                asyncio.timeout(TRANSFER_TIMEOUT_MS / 1000),
+                asyncio.timeout(timeout_ms / 1000),
                 log.pause_proposals(request.term, successor_index),
             ):
                 await self._transport.call(
-                    name, endpoints.TAKE_OVER, request, timeout_ms=TRANSFER_TIMEOUT_MS
+                    name, endpoints.TAKE_OVER, request, timeout_ms=timeout_ms
                 )
                 while log.term == request.term:
                     await log.wait_for_change()

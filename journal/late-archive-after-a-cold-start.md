@@ -1,0 +1,32 @@
+# A late archive let a snapshot of all machines fork the run
+
+**Found by** an independent test of the [earlier fix](snapshots-of-all-machines.md), by a model that had not written the code. All nodes started on a snapshot of round 3, the archive had rounds up to 18,
+and it was paused for 30 s. Rounds 4 to 15 got second checkpoints.
+
+**Cause.** After 2 s, an aggregator took the archive's silence for consent. Only the wait for volunteers, 5 to 25 s, delayed finality.
+
+## Decision
+
+Two rules conflict here: a failed answer leads to no signature, and no run waits without a bound for an outsider. To the nodes, a snapshot with a silent archive equals a power cut with a silent archive, so no design keeps both.
+
+| Option | Verdict |
+|---|---|
+| A longer timeout | Any longer outage still certifies second checkpoints, which nothing undoes |
+| Start no aggregator before the archive answers | It also stops training, reads and orders, and so does any restart during an outage |
+| Hold finality whenever a majority of a group has restarted unchecked | A rolling restart during an outage would stop finality, although the replicas know that they are no copies |
+| Tell a power cut by its short duration | It needs wall clocks, which a snapshot can restore too |
+| **After a cold start of all nodes, hold only finality, until the archive answers or the owner orders `continue`** | Chosen. The owner bounds the wait, and is no outsider |
+
+## Fix
+
+- Each report says whether the aggregator has yet to check its archive. The leader *confirms* the history once a majority of each group has checked, or when it applies `continue`. Until then, finality waits with the code `archive`.
+- The confirmation lives only in memory, because a disk would keep it in a snapshot. Replicas pass it on with their process nonces, and aggregators get it with a report's reply. One surviving process proves nothing, so it counts
+  only on enough replicas to meet every majority, or on a majority of each group. Restarts of one role or one machine at a time therefore wait for nothing.
+- A first start waits too, because a machine image from before it is also a snapshot.
+- `/v1/restore` shows the order's nonce as `archive_nonce`. With `nonce`, `restore` would have taken the live ledger for stopped, and closed it.
+
+**Cost.** If the archive is down at a cold start, nothing becomes final without the owner, and new rounds stop at `history_bound`. With a prompt archive, nothing waits longer than before.
+A snapshot still takes orders and commits rounds while the archive is silent, and a wrong `continue` still forks the run.
+
+**Tests.** `tests/aggregator/test_snapshots_of_all_machines.py`. Two tests stated the former rule that an archive never delays finality. That of a power cut now requires that rounds commit, that status names the archive, and that its answer
+or the order ends the wait. The simulator's lasting outage of the archive gets that order only if finality has not resumed since the last start of a node, and fails otherwise.
