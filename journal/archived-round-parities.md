@@ -39,4 +39,4 @@ It now counts as irreproducible from the start, like a proved fake.
 | A fake that release 0.2.0 pruned | Its bytes and its sum were deleted |
 | A round that read removed data, after a group without an archive has lost every disk | Its updates were only on those disks, and are a function of text that the owner had erased from every server. Any fix is a further copy elsewhere, which is what an archive is. Refusing `data remove` without an archive would block takedowns |
 
-`tests/aggregator/test_known_issues.py` shows each.
+`tests/aggregator/test_known_issues.py` shows the second. The last was [fixed later](lost-group-after-a-removal.md).

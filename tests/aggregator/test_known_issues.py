@@ -2,37 +2,29 @@
 
 import asyncio
 from contextlib import suppress
+from unittest.mock import AsyncMock
 
 import pytest
 
 from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteRequest
-from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.api.stripes import GET_SUM, ObjectRead
 from roundledger.protocol.contributions import Slot
-from roundledger.protocol.manifest import PolicyV2
-from roundledger.protocol.orders import ExcludeData, Order, RemoveData
 from roundledger.protocol.replies import (
     InvalidRequestError,
     NotFoundError,
     RequestError,
 )
-from roundledger.protocol.takedowns import ChunkRange, RemovedChunks, RoundReaders
 from roundledger.server.aggregator.ingest.equivocation import MAX_HEADERS_PER_EXECUTOR
 from roundledger.server.aggregator.serve import unordered_datasets
+from roundledger.server.aggregator.serve.snapshot_pins import SnapshotPins
 from roundledger.server.aggregator.store.final_index import FinalIndex, Location
-from roundledger.training.dataset import count_chunks, hash_chunk
+from roundledger.storage.disk import StorageError
 from tests.aggregator import test_memory_budget
 from tests.aggregator.cluster import Cluster, run_simulated
 from tests.aggregator.test_archive_losses import refuse_reexecutions
 from tests.aggregator.test_equivocation import CHEATER, send_future_headers
 from tests.aggregator.test_memory_budget import MAX_ARRAY_COUNT, STRIPE_PARAMETERS
-from tests.aggregator.test_step_in_place import get_member, run_derived_rounds
-from tests.client.scenarios import (
-    build_decoder_recipe,
-    create_cluster,
-    start_auditors,
-    wait_for_completion,
-)
+from tests.aggregator.test_step_in_place import run_derived_rounds
 from tests.referee.test_added_data import (
     ADDITION,
     create_decoder_cluster,
@@ -105,41 +97,6 @@ async def test_every_equivocation_that_the_group_has_seen_convicts(send_and_forg
     assert CHEATER in cluster.state.convictions
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="re-execution needs the removed data")
-def test_a_lost_group_rebuilds_a_round_that_read_removed_data():
-    cluster = create_cluster(
-        recipe=build_decoder_recipe(), policy_type=PolicyV2, start_host_count=1, last_round=1
-    )
-    keyed_run, spec = cluster.keyed_run, cluster.run.manifest.recipe.dataset
-    names, kept_index = cluster.run.manifest.list_group_names(0), count_chunks(spec) - 2
-    ranges = (ChunkRange(0, kept_index),)
-    offsets = range(0, kept_index * spec.chunk_bytes, spec.chunk_bytes)
-    digests = tuple(hash_chunk(keyed_run.text[start:][: spec.chunk_bytes]) for start in offsets)
-    actions = (
-        ExcludeData(ranges, kept_index + 1),
-        RemoveData(RemovedChunks(ranges, digests), (RoundReaders(1, (0,)),)),
-    )
-
-    async def run_scenario():
-        cluster.start_nodes()
-        start_auditors(cluster)
-        cluster.start_participant(0)
-        await wait_for_completion(cluster)
-        for number, action in enumerate(actions, 1):
-            order = keyed_run.owner_key.sign(cluster.run.run_id, Order(number, action))
-            await cluster.create_session("owner").call_replica(SUBMIT_ORDER, OrderRequest(order))
-        for name in *names, "referee-0":
-            cluster.kill_process(name)
-            cluster.disks[name].wipe()
-            cluster.start_node(name)
-        await asyncio.sleep(20)
-        assert all(
-            cluster.nodes[name].members[0].deriver.get_derived_round() == 1 for name in names
-        )
-
-    cluster.loop.run(run_scenario())
-
-
 @expect_failure("the leader does not ask the aggregators for the shards")
 def test_no_dataset_is_added_after_the_lease_of_its_shards_has_expired(monkeypatch):
     monkeypatch.setattr(unordered_datasets, "LEASE_MS", lease_ms := 24_000)
@@ -158,15 +115,15 @@ def test_no_dataset_is_added_after_the_lease_of_its_shards_has_expired(monkeypat
     cluster.loop.run(run_scenario())
 
 
-@expect_failure("a step copies the weights that a reader still holds, without a lease")
+@expect_failure("a step copies a state that a peer is reading and that the disk cannot take")
 @run_simulated
-async def test_slow_readers_keep_an_aggregator_within_its_budget(peak_counts):
+async def test_full_disk_keeps_an_aggregator_within_its_budget(peak_counts, monkeypatch):
+    monkeypatch.setattr(SnapshotPins, "pin_state", AsyncMock(side_effect=StorageError("full")))
     groups = ((0, 1, 2), (0, 1, 2))
     cluster = await Cluster(12, 2 * STRIPE_PARAMETERS, groups, cache_bytes=1).start()
-    unsent_replies = []
-    for round_number in range(1, 6):
-        await run_derived_rounds(cluster, 1)
-        digest = cluster.state.head_commit.results[0].weights
-        request = ObjectRead(0, round_number, digest)
-        unsent_replies.append(await get_member(cluster).downloads.get_weights(request))
+    await run_derived_rounds(cluster, 1)
+    for index, result in enumerate(cluster.state.head_commit.results):
+        request = ObjectRead(index, 1, result.weights, max_bytes=64)
+        await cluster.nodes[0].members[index].group.get_object(request)
+    await run_derived_rounds(cluster, 2)
     assert max(peak_counts.values()) <= MAX_ARRAY_COUNT

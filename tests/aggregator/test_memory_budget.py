@@ -171,3 +171,17 @@ def test_a_node_reuses_a_block_that_only_a_reference_cycle_holds(monkeypatch):
     address = cycle[0].ctypes.data
     del cycle
     assert memory.allocate_array(memory.SIZE_CLASS_BYTES, np.uint8).ctypes.data == address
+
+
+@run_simulated
+async def test_slow_readers_keep_an_aggregator_within_its_budget(peak_counts):
+    groups = ((0, 1, 2), (0, 1, 2))
+    cluster = await Cluster(12, 2 * STRIPE_PARAMETERS, groups, cache_bytes=1).start()
+    unsent_replies = []
+    for round_number in range(1, 6):
+        await run_derived_rounds(cluster, 1)
+        digest = cluster.state.head_commit.results[0].weights
+        request = ObjectRead(0, round_number, digest, max_bytes=64)
+        unsent_replies.append(await get_member(cluster).downloads.get_weights(request))
+        unsent_replies.append(await get_member(cluster).group.get_object(request))
+    assert max(peak_counts.values()) <= MAX_ARRAY_COUNT

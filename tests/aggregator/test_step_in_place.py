@@ -64,17 +64,19 @@ async def test_steps_in_parts_keep_the_memory_and_give_the_reference_results(mon
     assert [cluster.get_metric(index, "state_copies_total") for index in cluster.indexes] == [0] * 3
 
 
+@pytest.mark.parametrize("is_view", [False, True])
 @run_simulated
-async def test_a_range_that_is_being_sent_keeps_its_bytes():
+async def test_a_range_that_is_being_sent_keeps_its_bytes(is_view):
     cluster = await Cluster(cache_bytes=1).start()
     await run_derived_rounds(cluster, 1)
     digest = cluster.state.head_commit.results[0].weights
     reply = await get_member(cluster).downloads.get_weights(ObjectRead(0, 1, digest))
+    data = get_member(cluster).weights.find_weights(digest).data if is_view else reply.data
     addresses = get_addresses(cluster)
     await run_derived_rounds(cluster, 2)
-    assert hash_object(reply.data) == digest
+    assert hash_object(data.cast("B")) == digest
     assert [new == old for new, old in zip(get_addresses(cluster), addresses, strict=True)] == [
-        False,
+        not is_view,
         True,
     ]
 

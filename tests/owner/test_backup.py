@@ -92,11 +92,12 @@ def test_backup_has_the_secrets_of_both_archives(run_path, tmp_path, monkeypatch
         assert (tmp_path / "backup/nodes/aggregator-0" / file_name).read_text() == name
 
 
-def test_data_remove_warns_only_without_an_archive(run_path, tmp_path, monkeypatch):
+def test_data_remove_saves_updates_only_without_an_archive(run_path, tmp_path, monkeypatch):
     pause_after_round(run_path, 3)
     run_json("data", "exclude", run_path, "--bytes", f"0-{len(TEXT) // 2}")
     result = run_command("data", "remove", run_path, "--output", tmp_path / "first.order")
     assert result.returncode == 0 and "have no archive" in result.stderr, result.stderr
+    assert list((run_path / "removed-updates").iterdir())
     add_archives(monkeypatch, archive="keys/first.secret")
     result = run_command("data", "remove", run_path, "--output", tmp_path / "second.order")
     assert result.returncode == 0 and "have no archive" not in result.stderr, result.stderr

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import re
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar
@@ -29,7 +29,7 @@ if TYPE_CHECKING:
     from roundledger.owner.ordering.signing import Owner
     from roundledger.owner.takedown.fingerprints import Fingerprint
     from roundledger.owner.takedown.planner import TakedownPlanner
-    from roundledger.protocol.takedowns import ChunkRange
+    from roundledger.protocol.takedowns import ChunkRange, RoundReaders
 
 T = TypeVar("T")
 
@@ -203,6 +203,9 @@ def remove_data(
     skip_related_runs: Annotated[
         bool, typer.Option("--skip-related-runs", help="Go on if a parent or successor is silent.")
     ] = False,
+    skip_updates: Annotated[
+        bool, typer.Option("--skip-updates", help="Do not save the updates that read the data.")
+    ] = False,
     is_confirmed: YesOption = False,
     as_json: JsonOption = False,
 ) -> None:
@@ -232,11 +235,8 @@ def remove_data(
             f"Not erased: {shards.url}. If another run reads that mirror, run `data exclude` and "
             "`data remove` there before you erase it, or that run can stop."
         )
-    if count and not _has_archive(owner.directory.nodes_path):
-        print_notes(
-            "The aggregators under nodes/ have no archive. If one group then loses every disk, "
-            f"nothing can compute those {count} contributions again, and the run cannot continue."
-        )
+    if count and not skip_updates and not _has_archive(owner.directory.nodes_path):
+        _save_updates(owner, action.readers)
     confirm_action(f"Erase data that re-executing {count} contributions needs", is_confirmed)
     takedowns = query_cluster(owner.directory, lambda session: Reader(session).fetch_takedowns())
     issue_order(directory, action, output, as_json)
@@ -248,6 +248,21 @@ def remove_data(
             f"{kept_count:,} chunks of the largest exclusions do not fit the order, and are not "
             "erased; they stay excluded, and a successor lacks them"
         )
+
+
+def _save_updates(owner: Owner, readers: Sequence[RoundReaders]) -> None:
+    from roundledger.owner.takedown.saved_updates import UpdateSaver
+    from roundledger.server.aggregator.store.saved_updates import SAVED_DIRECTORY_NAME
+
+    path, manifest = owner.directory.path, owner.run.manifest
+    print_notes(
+        "The aggregators under nodes/ have no archive, so the updates that read the data are saved "
+        f"in {path / SAVED_DIRECTORY_NAME}. A group that loses every disk needs that directory. To "
+        "accept that loss instead, pass --skip-updates."
+    )
+    query_cluster(
+        owner.directory, lambda session: UpdateSaver(session, manifest, path).save_updates(readers)
+    )
 
 
 def _upload_applied_records(owner: Owner) -> None:

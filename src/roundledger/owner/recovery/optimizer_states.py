@@ -9,12 +9,10 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
-from tempfile import NamedTemporaryFile
 
 from roundledger.client.calls.reader import Reader
 from roundledger.client.download.transfers import Downloader
 from roundledger.ledger.state import build_commit_checkpoint
-from roundledger.protocol.api.stripes import GET_UPDATES, UpdatesRead
 from roundledger.protocol.certificates import Finalization
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.history import CommittedRound
@@ -27,12 +25,10 @@ from roundledger.training.aggregation import (
     advance_stripe,
     deserialize_weights,
 )
-from roundledger.training.layout import get_update_bytes
 from roundledger.training.program import create_initial_stripe
 from roundledger.training.registry import load_program
 from roundledger.verify.downloads import fetch_optimizer_state
-from roundledger.verify.exporting.export_directory import sum_update_file
-from roundledger.verify.exporting.export_updates import download_ranges, fetch_sum
+from roundledger.verify.exporting.export_updates import compute_round_sum
 
 # The next snapshot replaces a final one only once its own round is final.
 MAX_DERIVED_ROUND_COUNT = 2 * SNAPSHOT_INTERVAL_ROUNDS
@@ -97,14 +93,4 @@ class OptimizerDownloader:
 
     async def _fetch_sum(self, commit: CommittedRound, stripe_index: int) -> StripeSum:
         session, manifest = self.downloader.session, self.downloader.manifest
-        count, aggregate = commit.contribution_count, commit.results[stripe_index].aggregate
-        request = UpdatesRead(stripe_index, commit.round_number, aggregate, commit.seal_index)
-        total_bytes = count * get_update_bytes(manifest.recipe, stripe_index)
-        with suppress(NotFoundError), NamedTemporaryFile(dir=self.scratch_path) as file:
-            await download_ranges(
-                session, manifest, file.write, GET_UPDATES, request, total_bytes, 0
-            )
-            file.flush()
-            arguments = Path(file.name), manifest.recipe, stripe_index, count
-            return (await asyncio.to_thread(sum_update_file, *arguments))[0]
-        return await fetch_sum(session, manifest, commit, stripe_index)
+        return await compute_round_sum(session, manifest, commit, stripe_index, self.scratch_path)

@@ -109,8 +109,9 @@ class GroupMember:
 
         self.space = StripeSpace(shared.space, lambda: peers.is_member)
         space = cast(DiskSpace, self.space)
+        node_disk = context.node_disk or context.disk
         self.store = store = StripeStore(
-            stripe, ledger, context.disk, space, shared.archive, shared.backup_archive
+            stripe, ledger, context.disk, space, shared.archive, shared.backup_archive, node_disk
         )
         self.states = states = StateStore(store, pacer, shared.load_initial_weights)
         self._weights_store = WeightsStore(store)
@@ -205,6 +206,7 @@ class GroupMember:
             self._final_state.reconcile,
             AbandonedUploadCollector(store, self.pending).reconcile,
             self._check_other_files,
+            self.maintenance.final_rounds.mark_archived_directories,
         ]
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.maintenance.run())

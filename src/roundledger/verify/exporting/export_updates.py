@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from io import BytesIO
 from itertools import islice, product
 from pathlib import Path
+from tempfile import NamedTemporaryFile
 from typing import BinaryIO, TypeVar
 
 from msgspec.structs import replace
@@ -104,18 +105,18 @@ async def download_ranges(
     write: Callable[[Buffer], object],
     endpoint: Endpoint[_ReadT, ByteRange],
     request: _ReadT,
-    total_bytes: int,
+    stop_offset: int,
     rotation: int,
 ) -> None:
-    """Write range by range, because a round's updates can be larger than memory."""
-    for offset in range(0, total_bytes, UPDATES_RANGE_BYTES):
-        byte_count = min(UPDATES_RANGE_BYTES, total_bytes - offset)
+    """Write from `request.offset` range by range, because updates can be larger than memory."""
+    for offset in range(request.offset, stop_offset, UPDATES_RANGE_BYTES):
+        byte_count = min(UPDATES_RANGE_BYTES, stop_offset - offset)
         request = replace(request, offset=offset, max_bytes=byte_count)
         reply = await call_group(
             session, manifest, request.stripe_index, endpoint, request, rotation=rotation
         )
         if isinstance(reply, WholeObjectRange):
-            await asyncio.to_thread(write, reply.whole_data[offset:total_bytes])
+            await asyncio.to_thread(write, reply.whole_data[offset:stop_offset])
             return
         await asyncio.to_thread(write, reply.data[:byte_count])
 
@@ -156,6 +157,25 @@ async def fetch_sum(
     raise VerificationError(
         f"no aggregator sent the committed sum of stripe {stripe_index} in round {round_number}"
     )
+
+
+async def compute_round_sum(
+    session: Session,
+    manifest: Manifest,
+    commit: CommittedRound,
+    stripe_index: int,
+    scratch_path: Path,
+) -> StripeSum:
+    """Return the unverified sum of a round's updates, or else the result of `fetch_sum`."""
+    count, aggregate = commit.contribution_count, commit.results[stripe_index].aggregate
+    request = UpdatesRead(stripe_index, commit.round_number, aggregate, commit.seal_index)
+    total_bytes = count * get_update_bytes(manifest.recipe, stripe_index)
+    with suppress(NotFoundError), NamedTemporaryFile(dir=scratch_path) as file:
+        await download_ranges(session, manifest, file.write, GET_UPDATES, request, total_bytes, 0)
+        file.flush()
+        arguments = Path(file.name), manifest.recipe, stripe_index, count
+        return (await asyncio.to_thread(sum_update_file, *arguments))[0]
+    return await fetch_sum(session, manifest, commit, stripe_index)
 
 
 class UpdateExporter:

@@ -107,6 +107,8 @@ class FinalRoundRepairer:
         self.requested_rounds: set[int] = set()
         # When a failed round was last completed, or came closer to its re-execution.
         self.progress_ms = -math.inf
+        # The full directories at the latest pass of `mark_archived_directories`.
+        self._directory_count = 0
         worker_count = MAX_CONCURRENT_WEIGHTS_BYTES // store.stripe.weights_bytes
         self.repair = Repair(
             RepairPriority.URGENT,
@@ -136,13 +138,14 @@ class FinalRoundRepairer:
         store, history = self._store, self._store.history
         names, events, unread_numbers = await history.list_names(numbers[0]), {}, []
         has_retention = store.stripe.settings.retention_rounds is not None
+        is_marked = history.adopt_marker(numbers[0], names)
         for number in numbers:
             has_parity = history.format_name(number, PARITY_SUFFIX) in names
             if history.format_name(number, RESULT_SUFFIX) not in names:
                 events[number] = RoundEvent.FILES_MISSING
             elif not any(history.format_name(number, kind) in names for kind in LOCAL_LOCATIONS):
                 # Without retention, a parity proves that the archive had it, which saves a read.
-                if has_retention or not (store.archive and has_parity):
+                if not (store.archive and (is_marked or (has_parity and not has_retention))):
                     unread_numbers.append(number)
             elif store.archive:
                 events[number] = RoundEvent.UPLOAD_NEEDED
@@ -153,6 +156,18 @@ class FinalRoundRepairer:
             if not self._needs_no_file(indexes.get(number)):
                 events[number] = RoundEvent.FILES_MISSING
         return events
+
+    async def mark_archived_directories(self) -> None:
+        """Make one pass after the start, and one whenever a directory has become full."""
+        store = self._store
+        if not store.archive or store.stripe.settings.retention_rounds is None:
+            return
+        count = (store.ledger.require_final_round() + 1) // ROUNDS_PER_DIRECTORY
+        if count > self._directory_count:
+            self._directory_count = count
+            for start in range(0, count * ROUNDS_PER_DIRECTORY, ROUNDS_PER_DIRECTORY):
+                if numbers := range(max(1, start), start + ROUNDS_PER_DIRECTORY):
+                    await store.history.mark_archived_directory(numbers)
 
     def _needs_no_file(self, index: FinalIndex | None) -> bool:
         """Return whether the round's content is archived or pruned, rather than missing."""

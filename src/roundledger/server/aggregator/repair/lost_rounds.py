@@ -21,6 +21,7 @@ from roundledger.server.aggregator.store.catalog import (
     RoundEvent,
 )
 from roundledger.server.aggregator.store.final_index import ARCHIVED_LOCATIONS, Location
+from roundledger.server.aggregator.store.saved_updates import SAVED_DIRECTORY_NAME
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS, ItemFailure, RetrySchedule
@@ -188,19 +189,35 @@ class LostRoundRepairer:
             self._active_round = number
             await self._restorer.reexecute_share(missing, stripe_weights)
             return
+        if await self._restore_saved_updates(missing):
+            return
         if isinstance(error, LostUpdatesError) and len(lacking) < len(headers):
             return  # With the restored updates, the parity may give the fake.
         if store.catalog.is_irreparable(number):  # The backup has been tried too.
             await self._settle_irreparable_round(commit)
         store.catalog.apply_event(number, RoundEvent.UPDATES_LOST)
         slot = missing[0].body.slot
-        reason = "is false" if self._restorer.is_final_fake(slot) else "read removed data"
+        reason, advice = "is false", ""
+        if not self._restorer.is_final_fake(slot):
+            reason = "read removed data"
+            advice = (
+                f", or copy {SAVED_DIRECTORY_NAME}/ from the run directory into this node's "
+                "directory and restart it"
+            )
         message = (
             f"the final update of host_index={slot.host_index} {reason}, so no "
-            "re-execution reproduces it; restore a copy of a member's disk"
+            f"re-execution reproduces it; restore a copy of a member's disk{advice}"
         )
         self._lost_fakes[number] = failure, message
         self._report_problem()
+
+    async def _restore_saved_updates(self, headers: list[SignedHeader]) -> bool:
+        """Return whether the node directory has supplied any of them."""
+        store = self._store
+        if found := [item for header in headers if (item := await store.saved.find_update(header))]:
+            await store.store_updates(found)
+            store.changes.notify()
+        return bool(found)
 
     async def _restore_from_archive(
         self, commit: StripeCommit, headers: tuple[SignedHeader, ...]
@@ -210,6 +227,10 @@ class LostRoundRepairer:
         No index is stored without the delta, and a replay reads no block without an index.
         """
         store, archive, number = self._store, self._store.archive, commit.round_number
+        if saved_sum := await store.saved.find_sum(commit):
+            if not store.rounds.holds(number, commit.result.delta):
+                await self._deriver.rederive_delta(number, saved_sum)
+            return ()
         if archive is None:
             return headers
         index, digest = await archive.find_any_index(number), commit.result.delta

@@ -66,7 +66,7 @@ async def find_sum(
     if archived and archived != index:
         with suppress(DamagedRecordError, UnavailableError):
             return await store.read_sum(archived)
-    return None
+    return await store.saved.find_sum(commit)
 
 
 async def write_sum(store: StripeStore, commit: StripeCommit, stripe_sum: StripeSum) -> FinalIndex:

@@ -4,6 +4,8 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from roundledger.concurrency import TaskScope
 from roundledger.protocol.api.stripes import ByteRange, ObjectRead, RangeRead, UpdatesRead
 from roundledger.protocol.checkpoints import StripeResult
@@ -19,7 +21,7 @@ from roundledger.server.aggregator.store.catalog import (
 )
 from roundledger.server.aggregator.store.records import parse_record
 from roundledger.server.aggregator.store.stripe_store import StripeStore
-from roundledger.server.aggregator.stripe import StripeCommit
+from roundledger.server.aggregator.stripe import Stripe, StripeCommit
 from roundledger.server.caching import SingleFlight
 from roundledger.server.fair_queues import FairSemaphore
 from roundledger.storage.disk import DamagedRecordError
@@ -34,6 +36,12 @@ def resolve_range(request: RangeRead, total_bytes: int) -> tuple[int, int]:
 def select_range(request: RangeRead, data: Buffer, *, is_permanent: bool = True) -> ByteRange:
     start, stop = resolve_range(request, len(data))
     return ByteRange(memoryview(data)[start:stop], len(data), is_permanent)
+
+
+def select_state_range(stripe: Stripe, request: RangeRead, data: Buffer) -> ByteRange:
+    """A large stripe's range is a copy. A view would keep the whole array for a slow reader."""
+    reply = select_range(request, data)
+    return replace(reply, data=memoryview(bytes(reply.data))) if stripe.holds_one_state else reply
 
 
 class DownloadHandler:
@@ -64,7 +72,7 @@ class DownloadHandler:
             commit = await self._resolve_commit(request, lambda result: result.weights)
             await self._deriver.wait_for_commit(commit)
             values = await self._weights.obtain_weights(commit)
-        reply = select_range(request, serialize_weights(values))
+        reply = select_state_range(self._store.stripe, request, serialize_weights(values))
         self._weights.record_reply(request.digest, is_whole=len(reply.data) == reply.total_bytes)
         return reply
 

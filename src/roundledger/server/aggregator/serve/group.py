@@ -19,7 +19,11 @@ from roundledger.server.aggregator.endpoints import (
     ParityReply,
     ParityRequest,
 )
-from roundledger.server.aggregator.serve.downloads import resolve_range, select_range
+from roundledger.server.aggregator.serve.downloads import (
+    resolve_range,
+    select_range,
+    select_state_range,
+)
 from roundledger.server.aggregator.serve.snapshot_pins import (
     MAX_PINNED_STATES,
     PIN_TIMEOUT_MS,
@@ -66,7 +70,8 @@ class GroupHandler:
         digest = request.digest
         for held in (*self._pins, *self._weights.list_states()):
             if digest in (digests := held.commit.state_digests):
-                reply = select_range(request, held.state.to_buffers()[digests.index(digest)])
+                data = held.state.to_buffers()[digests.index(digest)]
+                reply = select_state_range(self._store.stripe, request, data)
                 self._unpin_state(held)
                 is_last_range = request.offset + len(reply.data) == reply.total_bytes
                 if not (is_last_range and digest == held.commit.result.optimizer):

@@ -8,7 +8,7 @@ from pathlib import Path
 from roundledger.protocol.api.stripes import ByteRange, ObjectRead
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.member import GroupMember
-from roundledger.server.aggregator.serve.downloads import resolve_range, select_range
+from roundledger.server.aggregator.serve.downloads import resolve_range, select_state_range
 from roundledger.server.aggregator.store.initial_state import InitialStateFiles
 from roundledger.server.aggregator.store.snapshot_files import SnapshotFile
 from roundledger.server.fair_queues import FairSemaphore
@@ -46,7 +46,7 @@ class OptimizerHandler:
         for held in member.states.list_cached():
             is_final = held.round_number <= state.final_round
             if is_final and held.state.optimizer_digest == request.digest:
-                return select_range(request, held.state.to_buffers()[1])
+                return select_state_range(member.stripe, request, held.state.to_buffers()[1])
         if reply := await self._read_snapshot(member, request):
             return reply
         # The newest state is always derived, and an earlier one only for a rollback.

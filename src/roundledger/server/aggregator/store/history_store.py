@@ -45,6 +45,8 @@ ROUNDS_PER_DIRECTORY = 1000  # Part of the stored format.
 RESULT_SUFFIX = "result"
 PARITY_SUFFIX = "parity"
 KEPT_UPDATE_SUFFIX = "update"
+# Marks a directory whose rounds are all in the archive. A start then reads none of their files.
+ARCHIVED_MARKER_NAME = "all-archived"
 MAX_CACHED_CHECKS = 256
 _RESULT_NAME = re.compile(rf".*/([0-9]{{10}})\.{RESULT_SUFFIX}")
 
@@ -113,6 +115,8 @@ class FinalRoundStore:
         self._locks: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
         # By round number: an index that is true, but that a full disk has yet to take.
         self.unwritten_indexes: dict[int, FinalIndex] = {}
+        # The names of the markers that exist or are being written.
+        self._marker_names: set[str] = set()
 
     def lock_round(self, round_number: int) -> asyncio.Lock:
         """Return the lock to hold while a round's files are replaced."""
@@ -147,6 +151,31 @@ class FinalRoundStore:
         if round_numbers:
             await asyncio.to_thread(read_indexes)
         return indexes
+
+    def adopt_marker(self, round_number: int, names: set[str]) -> bool:
+        """Return whether the directory's `names` show that all its rounds are archived."""
+        if has_marker := (name := self._format_marker_name(round_number)) in names:
+            self._marker_names.add(name)
+        return has_marker
+
+    async def mark_archived_directory(self, round_numbers: range) -> None:
+        """`round_numbers` are all those of one directory."""
+        if (name := self._format_marker_name(round_numbers[0])) in self._marker_names:
+            return
+        self._marker_names.add(name)
+        is_marked = False
+        try:
+            indexes = (await self.find_indexes(round_numbers)).values()
+            if sum(item.location in ARCHIVED_LOCATIONS for item in indexes) == len(round_numbers):
+                await asyncio.to_thread(write_snapshot, self._disk, name, b"")
+                is_marked = name in self._marker_names  # A round may have returned to the disk.
+        finally:
+            if not is_marked:
+                await self._delete_marker(name)
+
+    async def _delete_marker(self, name: str) -> None:
+        self._marker_names.discard(name)
+        await asyncio.to_thread(self._disk.delete_file, name)
 
     async def read_deltas(self, round_number: int) -> dict[Digest, bytes]:
         with self._report_damage(round_number):
@@ -211,7 +240,14 @@ class FinalRoundStore:
                 deltas = _Deltas(tuple(result.deltas.items()))
                 segment.append([encode(index), encode(deltas), *result.struck.values()])
 
+        async def revoke_marker() -> None:
+            name = self._format_marker_name(index.commit.round_number)
+            if index.location not in ARCHIVED_LOCATIONS and name in self._marker_names:
+                await self._delete_marker(name)
+
+        await revoke_marker()
         await asyncio.to_thread(write_file)
+        await revoke_marker()  # A new one may rest on the previous index.
         self.unwritten_indexes.pop(index.commit.round_number, None)
 
     async def append_trailer(self, index: FinalIndex) -> None:
@@ -284,6 +320,9 @@ class FinalRoundStore:
 
     def _format_kept_name(self, round_number: int, update_index: int) -> str:
         return self.format_name(round_number, f"{update_index}.{KEPT_UPDATE_SUFFIX}")
+
+    def _format_marker_name(self, round_number: int) -> str:
+        return f"{self._format_directory(round_number)}/{ARCHIVED_MARKER_NAME}"
 
     def _format_directory(self, round_number: int) -> str:
         return f"{self._directory}/{round_number // ROUNDS_PER_DIRECTORY:07}"

@@ -28,6 +28,7 @@ from roundledger.server.aggregator.store.remote_backups import RemoteBackups
 from roundledger.server.aggregator.store.round_file import MAX_OPEN_SEGMENT_COUNT
 from roundledger.server.aggregator.store.round_store import RoundStore
 from roundledger.server.aggregator.store.running_parity import RunningParity
+from roundledger.server.aggregator.store.saved_updates import SavedUpdates
 from roundledger.server.aggregator.store.space import DiskSpace, SpaceUse
 from roundledger.server.aggregator.store.sum_builder import SumBuilder
 from roundledger.server.aggregator.store.verified import (
@@ -58,7 +59,9 @@ class StripeStore:
         space: DiskSpace,
         archive: ArchiveClient | None,
         backup_archive: ArchiveClient | None,
+        node_disk: Disk,
     ) -> None:
+        self.saved = SavedUpdates(stripe, node_disk)
         self.stripe = stripe
         self.ledger = ledger
         self.disk = disk
