@@ -222,3 +222,29 @@ def test_one_replica_with_a_wrong_clock_decides_no_expiry(is_party, is_expired):
                 await send_request(cluster, 1)
 
     run_scenario(check_expiry)
+
+
+@pytest.mark.parametrize("is_expired", [False, True])
+def test_key_that_is_approved_during_the_check_of_the_clocks_gets_its_enrollment(is_expired):
+    async def check_reply(cluster, session):
+        application, approval = create_application(0), asyncio.Event()
+        transport = cluster.network.create_transport("client")
+        request = admission.ApplyRequest(application)
+        await transport.call("replica-1", admission.APPLY, request, timeout_ms=5000)
+
+        async def has_passed(*_):
+            await approval.wait()
+            return is_expired
+
+        with patch.object(sign_up.WallClocks, "has_passed", has_passed):
+            task = asyncio.create_task(apply_from(cluster, "address", application))
+            await approve_keys(
+                session, RUN, OWNER_KEY, (await fetch_queue(session, RUN, OWNER_KEY)).keys
+            )
+            state = cluster.nodes["replica-0"].applier.state
+            await wait_until(lambda: state.invite_indexes, interval_ms=20)
+            approval.set()
+            [index] = state.invite_indexes.values()
+            assert (await task).enroll_index == state.participants[index].enroll_index
+
+    run_scenario(check_reply)

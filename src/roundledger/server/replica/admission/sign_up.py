@@ -122,6 +122,10 @@ class SignUpService:
         invite = form.build_invite(self._run.manifest.owner_key)
         invite_id, address = invite.invite_id, caller_address.get()
         assert invite_id
+        # The only suspension comes first, so that the reply describes one state.
+        is_known = proof or invite_id in queue or find_enrolled_index(state, invite) is not None
+        link = form.link.body
+        is_expired = not is_known and await self._clocks.has_passed(link.expiry_seconds)
         if (index := find_enrolled_index(state, invite)) is not None:
             queue.remove_application(invite_id)
             return admission.ApplyReply(state.position, state.participants[index].enroll_index)
@@ -130,12 +134,11 @@ class SignUpService:
         except RejectedCommandError as error:
             raise InvalidRequestError(str(error)) from error
         if not queue.renew_application(invite_id, encoded_application := encode(application)):
-            link = form.link.body
             if len(encoded_application) > MAX_APPLICATION_BYTES:
                 raise InvalidRequestError(f"the application exceeds {MAX_APPLICATION_BYTES} bytes")
             if proof:
                 verify_receipt(proof, invite_id, self._run.manifest.owner_key)
-            elif invite_id not in queue and await self._clocks.has_passed(link.expiry_seconds):
+            elif is_expired:
                 raise _build_expiry_error(link)
             queue.check_capacity(invite_id, address)
             verify_application(self._run, application)
