@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import re
 from collections import Counter
 from contextlib import contextmanager
 
@@ -39,10 +40,9 @@ class SimulatedMirror(SimulatedArchive):
         network.attach(self.url, service)
 
     async def write_object(self, key, data):
-        is_index = "-index-" in key
-        require_condition(
-            is_index or hash_object(data).hex() in key, "mirror", "%s has other bytes", key
-        )
+        is_probe = re.fullmatch(rf"{self._prefix}probe-\d+", key)
+        is_valid = is_probe or "-index-" in key or hash_object(data).hex() in key
+        require_condition(bool(is_valid), "mirror", "%s has other bytes", key)
         await super().write_object(key, data)
 
     @contextmanager
