@@ -2,7 +2,6 @@
 
 from benchmarks.collusion import SUBMISSION_TIME, WORKLOAD, CollusionModel
 from roundledger.owner.setup.settings import AuditSettings
-from tests.support.known_issues import expect_failure
 
 WITHHOLDER_COUNT, ROUND_COUNT = 30, 40
 MAX_SILENT_ROUNDS = 1.8
@@ -25,7 +24,6 @@ class WithholdingModel(CollusionModel):
         return result
 
 
-@expect_failure("their repeats time out only once the run has stalled")
 def test_a_twentieth_of_the_keys_withholds_repeats_at_little_cost():
     model = WithholdingModel()
     round_ms = model.state.policy.round_ms

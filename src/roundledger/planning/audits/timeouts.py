@@ -5,7 +5,7 @@ import numpy as np
 from roundledger.ledger.audits.duties import DEFERRED_ROUND_COUNT, awaits_last_audits
 from roundledger.ledger.audits.lifecycle import is_fully_audited
 from roundledger.ledger.state import LedgerState, Round
-from roundledger.ledger.table.layout import Floats, Integers, ReasonCode, RowSet
+from roundledger.ledger.table.layout import Floats, Integers, Mask, ReasonCode, RowSet
 from roundledger.planning.audits.devices import DeviceEstimator
 from roundledger.planning.audits.pacing import BACKLOG_MARGIN
 from roundledger.planning.audits.queues import QueuedAudits, list_queued_audits, select_unanswered
@@ -29,6 +29,8 @@ CONGESTED_SHARE, MIN_BUSY_SHARE = 0.75, 0.25
 STRAGGLER_SHARE, LAST_STRAGGLER_SHARE = 0.1, 0.05
 # Among repeats with their own weights, this last percentage of a round times out in any congestion.
 LAST_REPEAT_PERCENT = 4
+# So does any old repeat of a key whose slots and passes fill less than this share of its time.
+MIN_UTILIZATION = 0.5
 
 
 class TimeoutPlanner:
@@ -93,8 +95,11 @@ class TimeoutPlanner:
             is_late &= table.arrays.orders[RowSet.BACKLOG.value, rows] != 0
             is_last = np.array([awaits_last_audits(state, i, LAST_REPEAT_PERCENT) for i in rounds])
             is_late |= is_deferred & is_last[offsets]
-        is_selected = is_lapse | is_late
-        overdue_indexes = table.list_indexes(auditors[is_urgent | (is_deferred & is_selected)])
+        is_withheld = is_deferred & is_old & self._select_idle(auditors, time_ms)
+        is_selected = is_lapse | is_late | is_withheld
+        # A key that withholds only repeats keeps its first audits, for which others have no time.
+        is_urgent |= is_deferred & is_selected & ~is_withheld
+        overdue_indexes = table.list_indexes(auditors[is_urgent])
         self.overdue_rounds |= dict.fromkeys(overdue_indexes, state.last_opened_round)
         columns = table.list_ids(rows[is_selected]), table.list_indexes(auditors[is_selected])
         return tuple(map(AuditTimeout, *columns, is_lapse[is_selected].tolist()))
@@ -121,6 +126,11 @@ class TimeoutPlanner:
         busy_count = np.count_nonzero(queued.count_by_auditor(queued.is_awaited)[is_ready])
         share = MIN_BUSY_SHARE if self.lacks_capacity else CONGESTED_SHARE
         return bool(busy_count > share * len(self._state.audits.pool.ready))
+
+    def _select_idle(self, auditors: Integers, time_ms: int) -> Mask:
+        devices = self._estimator.estimate_devices(auditors)
+        loads = self._estimator.compute_pass_rates(auditors, time_ms) + devices.slot_loads
+        return devices.duties * loads < MIN_UTILIZATION
 
     def _compute_silence_ends_ms(self, auditors: Integers, assigned_ms: Integers) -> Floats:
         """Return when an auditor that still works would have given some answer."""
