@@ -125,8 +125,12 @@ export function verifySignatures(run, commands) {
       verifyHeader(header);
     },
     confirm: (challenge) => handlersByTag.dispute(challenge),
+    late_game: (challenge) => handlersByTag.dispute(challenge),
     verdict([header, fraudProofs]) {
       verifyHeader(header);
+      handlersByTag.game({ fraud_proofs: fraudProofs });
+    },
+    game({ fraud_proofs: fraudProofs = [] }) {
       for (const [, , claim] of fraudProofs) {
         const [[partyIndex]] = claim;
         verifyStatement("trace-claim", claim, partyIndex);

@@ -22,7 +22,7 @@ from roundledger.training.execution import ExecutionFailedError
 from tests.simulation.loop import SimulatedLoop
 from tests.support.runs import build_test_run
 
-DISPUTE = Mock(**{"header.body.slot.round_number": 1})
+DISPUTE = Mock(has_verdict=False, **{"header.body.slot.round_number": 1})
 
 
 def build_duties(**fields):

@@ -14,7 +14,7 @@ from roundledger.client.duties.levels import LevelSelector
 from roundledger.client.duties.priorities import DevicePriorities, LoadPriorities
 from roundledger.client.execution.compute import ComputeEngine, ComputeJob, Purpose, Speed
 from roundledger.concurrency import TaskScope
-from roundledger.protocol.api.participation import AuditTask, Duties
+from roundledger.protocol.api.participation import AuditTask, DisputeTask, Duties
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.contributions import Slot
 from roundledger.training.execution import Progress
@@ -130,6 +130,13 @@ def list_ranks(engine, tasks):
     jobs = [ComputeJob(Purpose.SLOT, slot), ComputeJob(Purpose.DISPUTE, slot)]
     jobs += [ComputeJob(Purpose.AUDIT, task.header.body.slot) for task in tasks]
     return [engine.rank_job(job)[0] for job in jobs]
+
+
+def test_dispute_yields_to_slots_after_its_verdict():
+    priorities, engine = create_priorities()
+    header = Mock(body=Mock(slot=Slot(9, bytes(32), 0)))
+    priorities.order_disputes([DisputeTask(header, (), has_verdict=True)])
+    assert list_ranks(engine, []) == [2, 3]
 
 
 def test_ranks_change_as_the_slots_deadline_approaches():

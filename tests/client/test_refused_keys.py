@@ -22,7 +22,9 @@ from tests.simulation.loop import SimulatedLoop
 from tests.support.commands import create_small_run, run_command
 
 HANDOVER = HandOver((URL_B,), system_roots=False)
-DUTIES = Mock(is_convicted=True, probation=ProbationStatus.AVAILABLE, handover=HANDOVER)
+DUTIES = Mock(
+    is_convicted=True, disputes=(), probation=ProbationStatus.AVAILABLE, handover=HANDOVER
+)
 
 
 def test_key_that_a_complete_run_has_convicted_learns_its_hand_over(servers, monkeypatch):  # noqa: F811

@@ -21,6 +21,7 @@ from roundledger.verify.evidence.proof_files import CertificateEvidence, write_p
 from roundledger.verify.exporting.export import export_run
 from roundledger.verify.exporting.export_directory import open_export
 from tests.compatibility.conftest import archive_path, root
+from tests.referee.test_late_games import export_run_with_late_game
 from tests.verify.conftest import finished_run
 from tests.verify.test_reported_advisories import answer_for_ancestors, successor
 from tests.verify.test_selective_replay import train_with_late_conviction
@@ -125,6 +126,12 @@ def test_version_2_run(run_node, tmp_path, rederivation, first_fake_round):
     run = train_with_late_conviction(tmp_path, behaviors, rederivation)
     run.cluster.loop.close()
     result = run_node("verify.js", tmp_path, run.owner_key.hex())
+    assert (result.returncode, result.stderr) == (0, "")
+
+
+def test_game_after_the_verdict(run_node, tmp_path):
+    owner_key = export_run_with_late_game(tmp_path).run.manifest.owner_key
+    result = run_node("verify.js", tmp_path, owner_key.hex())
     assert (result.returncode, result.stderr) == (0, "")
 
 

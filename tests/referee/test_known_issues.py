@@ -1,10 +1,10 @@
 """Open bugs and limits of audits and disputes. Each test asserts what the product lacks."""
 
-from roundledger.harness.behaviors import CorruptOperation, DelayMoves, IgnoreAudits
+from roundledger.harness.behaviors import CorruptOperation, IgnoreAudits
 from roundledger.protocol import entries
 from roundledger.protocol.amendments import Amendments
 from roundledger.protocol.evidence import EquivocationProof
-from roundledger.protocol.manifest import Policy, PolicyV2, Rederivation
+from roundledger.protocol.manifest import Policy, Rederivation
 from roundledger.protocol.orders import Pardon
 from roundledger.protocol.takedowns import ChunkRange, Exclusion
 from roundledger.training.dataset import WholeDataset, count_chunks
@@ -14,15 +14,14 @@ from roundledger.training.sequential import SequentialRun
 from tests.audits.script import AuditScript
 from tests.audits.test_revision import REVISION
 from tests.client.scenarios import (
-    ROUND_MS,
     build_decoder_recipe,
-    create_cluster,
     wait_for_completion,
 )
 from tests.referee import test_final_fakes
 from tests.referee.scenarios import ManualAuditor, wait_for_offences
 from tests.referee.test_confirmations import can_volunteer_start, wait_for_rounds
 from tests.referee.test_final_fakes import start_colluding_auditors
+from tests.referee.test_late_games import create_disputable_cluster
 from tests.referee.test_mistakes import create_audited_cluster
 from tests.referee.test_second_opinions import run_with_wrong_nodes
 from tests.replica.test_due_rechecks import (
@@ -57,35 +56,6 @@ def test_fake_that_a_colluding_auditor_passes_does_not_become_final():
     script.run_rounds(fakes=[0])
     script.settle_rounds()
     assert script.state.final_round == 0
-
-
-def create_disputable_cluster(**policy_fields):
-    """No round becomes final during a test."""
-    return create_cluster(
-        policy_type=PolicyV2,
-        replica_count=1,
-        start_host_count=2,
-        window_ms=1000 * ROUND_MS,
-        **policy_fields,
-    )
-
-
-@expect_failure("the verdict of the re-execution cancels the game")
-def test_conviction_names_the_operation_although_the_reexecution_ends_first():
-    cluster = create_disputable_cluster(last_round=1)
-
-    async def run_scenario():
-        cluster.start_nodes()
-        auditor = await ManualAuditor(cluster, CHALLENGER).enroll()
-        # Each move arrives within its timeout, and after `prompt_game_ms`.
-        cluster.start_participant(0, behaviors=[CorruptOperation(2), DelayMoves(0.3)])
-        cluster.start_participant(1)
-        auditor.start_responding(await auditor.open_challenge(1, 0))
-        await wait_for_offences(cluster, 1)
-        await wait_for_rounds(20)
-        return get_convictions(cluster.observer.state)[0]
-
-    assert cluster.loop.run(run_scenario()).operation_name == "step2/seed"
 
 
 @expect_failure("only a verdict against the executor asks the other referees")

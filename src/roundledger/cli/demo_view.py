@@ -18,6 +18,7 @@ from roundledger.protocol import entries
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.encoding import encode
 from roundledger.protocol.evidence import Verdict
+from roundledger.protocol.games import RecordGame
 from roundledger.protocol.history import FinalRound
 from roundledger.protocol.identifiers import (
     RoundNumber,
@@ -98,6 +99,8 @@ class TerminalDemoView:
                 )
             case entries.RecordVerdict(verdict):
                 self._show_verdict(state, verdict)
+            case RecordGame(result):
+                self._print_event("bisection", "bold yellow", result.summary.describe_outcome())
         self._spinner.update(text=_render_progress(state))
 
     def show_report(self, report: DemoReport) -> None:

@@ -15,7 +15,12 @@ the referee then executes the whole slot.
 from collections.abc import Mapping, Sequence
 from typing import TypeVar
 
-from roundledger.dispute.proofs import compute_next_state, reject_failures
+from roundledger.dispute.proofs import (
+    GameAbortedError,
+    attribute_errors,
+    compute_next_state,
+    reject_failures,
+)
 from roundledger.dispute.tile_search import TileSearch
 from roundledger.protocol.amendments import hash_training
 from roundledger.protocol.api.disputes import (
@@ -36,6 +41,7 @@ from roundledger.protocol.contributions import compute_trace_commitment
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.evidence import MAX_WITNESS_BYTES, FraudProof, TraceClaim
+from roundledger.protocol.games import GameOutcome, GameSummary
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
@@ -59,7 +65,8 @@ def _get_answer(
 ) -> AnswerT:
     answer = answers.get(party_index)
     if not isinstance(answer, answer_type):
-        raise VerificationError(f"party {party_index} sent no {answer_type.__name__}")
+        message = f"party {party_index} sent no {answer_type.__name__}"
+        raise GameAbortedError(message, GameOutcome.INVALID_ANSWER, party_index)
     return answer
 
 
@@ -85,6 +92,8 @@ class Game:
         # A finished game has either at least one fraud proof or an abort reason.
         self.fraud_proofs: tuple[FraudProof, ...] = ()
         self.abort_reason: str | None = None
+        # Set when the game has ended.
+        self.summary: GameSummary | None = None
 
         header = challenge.header.body
         self._run = run
@@ -99,6 +108,10 @@ class Game:
         # By party index: its states at both ends of the disputed interval, and its latest claim.
         self._end_states: dict[int, tuple[Digest, ...]] = {}
         self._claims: dict[int, Signed[TraceClaim]] = {}
+        # The step and the operations in it that hold the first divergence, as far as known.
+        self._step_index: int | None = None
+        self._operation_range: tuple[int, int] | None = None
+        self._operation_name: str | None = None
 
     @property
     def asked_parties(self) -> tuple[int, ...]:
@@ -123,9 +136,30 @@ class Game:
                         }
                     )
                 case WitnessQuestion() | LeafQuestion() as question:
-                    self.question, self.fraud_proofs = None, self._build_proofs(question, answers)
+                    with attribute_errors(self._challenger):
+                        self.fraud_proofs = self._build_proofs(question, answers)
+                    self._end_game(GameOutcome.PROVED, [i.party_index for i in self.fraud_proofs])
+        except GameAbortedError as error:
+            self.abort_reason = str(error)
+            if silent := [index for index in self.asked_parties if index not in answers]:
+                self._end_game(GameOutcome.SILENCE, silent)
+            else:
+                self._end_game(error.outcome, error.party_indexes)
         except VerificationError as error:
-            self.question, self.abort_reason = None, str(error)
+            self.abort_reason = str(error)
+            self._end_game(GameOutcome.INVALID_ANSWER, ())
+
+    def _end_game(self, outcome: GameOutcome, party_indexes: Sequence[int]) -> None:
+        self.summary = GameSummary(
+            exchange_count=self.exchange_count,
+            operation_name=self._operation_name,
+            operation_range=self._operation_range,
+            outcome=outcome,
+            party_indexes=tuple(map(ParticipantIndex, party_indexes)),
+            question=str(self.question.__struct_config__.tag) if self.question else None,
+            step_index=self._step_index,
+        )
+        self.question = None
 
     def _is_opening(self, party_index: ParticipantIndex, answer: Answer) -> bool:
         """Return whether `answer` presents the step digests behind the party's commitment."""
@@ -142,7 +176,8 @@ class Game:
         """Return the party's states between steps, from the base weights to the update."""
         answer = _get_answer(answers, party_index, CommitmentAnswer)
         if not self._is_opening(party_index, answer):
-            raise VerificationError(f"party {party_index} cannot open its trace commitment")
+            message = f"party {party_index} cannot open its trace commitment"
+            raise GameAbortedError(message, GameOutcome.INVALID_ANSWER, party_index)
         update_digest = self._results[party_index].update_digest
         return (self._slot.base_digest, *answer.step_digests, update_digest)
 
@@ -157,6 +192,7 @@ class Game:
 
     def _ask_about_interval(self, step_index: int, start: int, stop: int) -> ClaimsQuestion:
         """Every claim repeats both ends, so the last one is all that a fraud proof needs."""
+        self._step_index, self._operation_range = step_index, (start, stop)
         split_points = split_interval(start, stop, self._run.manifest.policy.dispute_arity)
         return ClaimsQuestion(step_index, (start, *split_points, stop))
 
@@ -181,14 +217,19 @@ class Game:
         return digests
 
     def _narrow_interval(self, question: ClaimsQuestion, answers: Answers) -> Question:
-        states = {party: self._record_claim(party, question, answers) for party in self._results}
+        states = {}
+        for party in self._results:
+            with attribute_errors(party):
+                states[party] = self._record_claim(party, question, answers)
         index = _find_divergence(*states.values())
         self._end_states = {party: digests[index : index + 2] for party, digests in states.items()}
         start, stop = question.operation_counts[index : index + 2]
         if stop - start > 1:
             return self._ask_about_interval(question.step_index, start, stop)
         position = (question.step_index, start)
-        if self._program.graph.get_operation(*position).tiling is None:
+        operation = self._program.graph.get_operation(*position)
+        self._operation_range, self._operation_name = (start, stop), operation.name
+        if operation.tiling is None:
             return WitnessQuestion(*position)
         self._tile_search = TileSearch(self._program, self._slot, position, self._end_states)
         return self._tile_search.build_question()
@@ -201,7 +242,8 @@ class Game:
         index = question.operation_index
         name = self._program.graph.get_operation(question.step_index, index).name
         if witness is None:
-            raise VerificationError(f"the witness of {name!r} exceeds {MAX_WITNESS_BYTES} bytes")
+            message = f"the witness of {name!r} exceeds {MAX_WITNESS_BYTES} bytes"
+            raise GameAbortedError(message, GameOutcome.OVERSIZED_WITNESS)
         if isinstance(question, LeafQuestion):
             with reject_failures(name):
                 witnesses = self._tile_search.build_witnesses(witness)
@@ -218,5 +260,6 @@ class Game:
         )
         # The other claims only steered the search, and a signature costs as much as the operation.
         for proof in proofs:
-            verify_signature(self._run.run_id, proof.claim, self._public_keys[proof.party_index])
+            with attribute_errors(party := proof.party_index):
+                verify_signature(self._run.run_id, proof.claim, self._public_keys[party])
         return proofs

@@ -71,6 +71,10 @@ class Party:
     def answer_question(self, question: Question) -> Answer:
         return run_to_completion(self.compute_answer(question))
 
+    def discard_trace(self) -> None:
+        """Free the values of the disputed step. The next question computes them again."""
+        self._step_trace = None
+
     def find_ready_answer(self, question: Question) -> Answer | None:
         """Return the answer if it needs no computation, and so need not wait for the device."""
         match question:

@@ -8,10 +8,31 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import decode_canonical
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.evidence import EquivocationProof, FraudProof, TraceClaim
+from roundledger.protocol.games import GameOutcome
 from roundledger.protocol.signatures import PublicKey, verify_signature
 from roundledger.training.program import Program
 from roundledger.training.tiles import TileWitness, compute_claimed_state, execute_leaf
 from roundledger.training.trace import OperationWitness, execute_operation
+
+
+class GameAbortedError(VerificationError):
+    """A game ends without a fraud proof."""
+
+    def __init__(self, message: str, outcome: GameOutcome, *party_indexes: int) -> None:
+        super().__init__(message)
+        self.outcome = outcome
+        self.party_indexes = party_indexes
+
+
+@contextmanager
+def attribute_errors(party_index: int) -> Iterator[None]:
+    """Report a `VerificationError` of the block as an invalid answer of `party_index`."""
+    try:
+        yield
+    except GameAbortedError:
+        raise
+    except VerificationError as error:
+        raise GameAbortedError(str(error), GameOutcome.INVALID_ANSWER, party_index) from error
 
 
 @contextmanager

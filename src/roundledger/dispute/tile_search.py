@@ -5,6 +5,7 @@ No answer needs a signature: each one must hash to a digest that follows from th
 
 from collections.abc import Mapping, Sequence
 
+from roundledger.dispute.proofs import GameAbortedError, attribute_errors
 from roundledger.protocol.api.disputes import (
     SUBTREE_DEPTH,
     LeafQuestion,
@@ -16,6 +17,7 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import decode_canonical, encode
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.evidence import MAX_WITNESS_BYTES
+from roundledger.protocol.games import GameOutcome
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
@@ -50,7 +52,8 @@ class TileSearch:
     def narrow_node(self, answers: Mapping[int, SubtreeAnswer]) -> SubtreeQuestion | LeafQuestion:
         nodes = list_descendants(self._node, SUBTREE_DEPTH)
         for party_index, answer in answers.items():
-            self._record_answer(ParticipantIndex(party_index), nodes, answer)
+            with attribute_errors(party_index):
+                self._record_answer(ParticipantIndex(party_index), nodes, answer)
         first, second = self._digests.values()
         node = next((node for node in nodes if first[node] != second[node]), None)
         if node is None:
@@ -71,7 +74,8 @@ class TileSearch:
             if digests[leaf] != true_digest
         }
         if any(len(witness) > MAX_WITNESS_BYTES for witness in witnesses.values()):
-            raise VerificationError(f"the witness exceeds {MAX_WITNESS_BYTES} bytes")
+            message = f"the witness exceeds {MAX_WITNESS_BYTES} bytes"
+            raise GameAbortedError(message, GameOutcome.OVERSIZED_WITNESS)
         return witnesses
 
     def _record_answer(

@@ -12,6 +12,7 @@ from roundledger.protocol.draws import RequestRechecks
 from roundledger.protocol.enrollment import verify_enrollment
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.final_audits import RequestFinalAudits
+from roundledger.protocol.games import OpenLateGame, RecordGame
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
@@ -41,12 +42,18 @@ def iterate_signed_statements(
             yield from ((item.header, item.header.body.executor_index) for item in batch.targets)
         case entries.RecordPasses(passes):
             yield from ((audit_pass, audit_pass.body.auditor_index) for audit_pass in passes)
-        case entries.OpenDispute(challenge) | entries.ConfirmChallenge(challenge):
+        case (
+            entries.OpenDispute(challenge)
+            | entries.ConfirmChallenge(challenge)
+            | OpenLateGame(challenge)
+        ):
             yield challenge, challenge.body.challenger_index
             yield challenge.body.header, challenge.body.header.body.executor_index
         case entries.RecordVerdict(verdict):
             yield verdict.header, verdict.header.body.executor_index
             yield from ((proof.claim, proof.party_index) for proof in verdict.fraud_proofs)
+        case RecordGame(result):
+            yield from ((proof.claim, proof.party_index) for proof in result.fraud_proofs)
         case RecordProfile(change):
             yield change, change.body.participant_index
         case RequestTrial(trial):

@@ -21,6 +21,7 @@ from roundledger.ledger.audits.presumed_passes import discard_presumed_passes, l
 from roundledger.ledger.audits.probation import exhaust_pending_probation, grant_probation
 from roundledger.ledger.audits.rechecks import complete_recheck, has_recheck
 from roundledger.ledger.audits.trials import complete_trial, find_final_trial, has_trial
+from roundledger.ledger.games import continue_game
 from roundledger.ledger.rollback import apply_convictions
 from roundledger.ledger.state import (
     ChallengeLimitError,
@@ -338,6 +339,7 @@ def record_verdict(state: LedgerState, command: RecordVerdict) -> None:
         state.certificate_link = state.link
         _withdraw_credit(state, command)
     unconfirmed_challenges = () if verdict.reexecution else list_challenges(state, header)
+    continue_game(state, verdict, convictions)
     state.disputes = [dispute for dispute in state.disputes if dispute.header != header]
     contributions, is_false = list_header_records(state, header), _is_header_false(verdict)
     for contribution in contributions if verdict.reexecution else ():

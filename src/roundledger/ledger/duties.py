@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from roundledger.ledger.admission import is_eligible
+from roundledger.ledger.games import list_open_games
 from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.protocol.api.participation import DisputeTask
 from roundledger.protocol.contributions import SignedHeader
@@ -97,9 +98,12 @@ def list_dispute_tasks(
 ) -> tuple[DisputeTask, ...]:
     """Return one task per disputed header to which the participant is a party."""
     tasks = {
-        dispute.header: DisputeTask(dispute.challenge.body.header, dispute.stripe_weights)
-        for dispute in state.disputes
-        if participant_index
-        in (dispute.header.executor_index, dispute.challenge.body.challenger_index)
+        item.header: DisputeTask(item.challenge.body.header, item.stripe_weights, has_verdict)
+        for has_verdict, disputes in (
+            (True, [game.dispute for game in list_open_games(state)]),
+            (False, state.disputes),
+        )
+        for item in disputes
+        if participant_index in item.party_indexes
     }
     return tuple(tasks.values())

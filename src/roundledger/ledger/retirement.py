@@ -7,6 +7,7 @@ from roundledger.ledger.audits.presumed_passes import list_presumed_passes
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.protocol import entries, orders
 from roundledger.protocol.draws import RequestRechecks
+from roundledger.protocol.games import OpenLateGame, RecordGame
 
 _CLOSED_COMMANDS = (
     entries.OpenDispute,
@@ -15,6 +16,8 @@ _CLOSED_COMMANDS = (
     entries.RecordEquivocation,
     entries.SuspectEquivocation,
     entries.RecordVariation,
+    OpenLateGame,
+    RecordGame,
     RequestRechecks,
 )
 _CLOSED_ACTIONS = (orders.Withdraw, orders.Pardon)

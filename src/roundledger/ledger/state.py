@@ -18,7 +18,7 @@ from roundledger.ledger.table.storage import Table
 from roundledger.ledger.table.views import Audit, Contribution, ParticipantAudits
 from roundledger.protocol.amendments import Amendments, Training
 from roundledger.protocol.api.reads import Phase
-from roundledger.protocol.audits import Challenge
+from roundledger.protocol.audits import Challenge, SlotResult
 from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.digests import Digest
@@ -59,9 +59,11 @@ __all__ = [
     "Contribution",
     "Dispute",
     "LedgerState",
+    "OpenGame",
     "Participant",
     "RejectedCommandError",
     "Round",
+    "UnchallengedFake",
     "build_commit_checkpoint",
     "create_state",
     "decode_state",
@@ -112,10 +114,33 @@ class Dispute(Struct):
     def header(self) -> Header:
         return self.challenge.body.header.body
 
+    @property
+    def party_indexes(self) -> tuple[ParticipantIndex, ParticipantIndex]:
+        return self.header.executor_index, self.challenge.body.challenger_index
+
     def holds_round(self, round_: Round) -> bool:
         accused = self.header.executor_index
         takes_part = accused in round_.host_indexes or accused in round_.substitute_indexes
         return takes_part and round_.round_number <= self.last_held_round
+
+
+class OpenGame(Struct):
+    """See `games`."""
+
+    verdict_index: LogIndex
+    dispute: Dispute
+    # The parties that the verdict convicted.
+    convicted_indexes: tuple[ParticipantIndex, ...]
+
+
+class UnchallengedFake(Struct):
+    """A header whose verdict preceded the challenges of its assigned auditors. See `games`."""
+
+    verdict_index: LogIndex
+    header: Header
+    stripe_weights: tuple[Digest, ...]
+    true_result: SlotResult
+    auditor_indexes: tuple[ParticipantIndex, ...]
 
 
 class LedgerState(Struct):
@@ -192,6 +217,11 @@ class LedgerState(Struct):
 
     next_contribution_id: ContributionId = ContributionId(0)
     disputes: list[Dispute] = field(default_factory=list)
+    open_games: list[OpenGame] = field(default_factory=list)
+    # By executor index: that of its latest conviction.
+    unchallenged_fakes: dict[ParticipantIndex, UnchallengedFake] = field(default_factory=dict)
+    # By the log index of a verdict: that of the result of its game.
+    game_indexes: dict[int, LogIndex] = field(default_factory=dict)
     # See `suspicions`.
     suspicions: list[EquivocationProof] = field(default_factory=list)
 

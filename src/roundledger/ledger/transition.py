@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 from roundledger.ledger import disputes, participants, rounds, suspicions, variations
 from roundledger.ledger.audits.commands import apply_audit_command
+from roundledger.ledger.games import open_late_game, record_game
 from roundledger.ledger.groups import advance_move
 from roundledger.ledger.levels import record_level_report
 from roundledger.ledger.losses import record_late_loss
@@ -22,6 +23,7 @@ from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.protocol import entries
 from roundledger.protocol.encoding import Buffer, decode
 from roundledger.protocol.entries import Command, Entry, extend_chain
+from roundledger.protocol.games import OpenLateGame, RecordGame
 from roundledger.protocol.groups import AdvanceMove
 from roundledger.protocol.history import FinalRound
 from roundledger.protocol.identifiers import LogIndex
@@ -96,6 +98,10 @@ def _apply_command(state: LedgerState, command: Command) -> FinalRound | None:
             disputes.open_dispute(state, command)
         case entries.RecordVerdict():
             disputes.record_verdict(state, command)
+        case OpenLateGame(challenge):
+            open_late_game(state, challenge)
+        case RecordGame(result):
+            record_game(state, result)
         case entries.ConfirmChallenge(challenge):
             disputes.confirm_challenge(state, challenge.body)
         case entries.RecordUntriedEquivocation(proof):

@@ -19,6 +19,7 @@ from roundledger.protocol.encoding import Buffer, NamedRecord, Record, Unsigned
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.evidence import EquivocationProof, Verdict
 from roundledger.protocol.final_audits import RequestFinalAudits
+from roundledger.protocol.games import OpenLateGame, RecordGame
 from roundledger.protocol.groups import AdvanceMove
 from roundledger.protocol.identifiers import LogIndexField, ParticipantField, RoundField
 from roundledger.protocol.levels import RecordLevel
@@ -260,6 +261,8 @@ Command = (
     | SetRepeatRate
     | SetRepeatWeights
     | AdvanceMove
+    | OpenLateGame
+    | RecordGame
 )
 
 

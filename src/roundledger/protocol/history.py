@@ -102,6 +102,7 @@ class Conviction(Record, frozen=True):
     log_index: Unsigned
     offence: Offence
     slot: Slot
+    # The result of a game can set it after the verdict.
     operation_name: str | None
 
 

@@ -82,6 +82,8 @@ class Rules:
     keeps_trials: bool = False
     # The leader can give repeats other weights than first audits.
     has_repeat_weights: bool = False
+    # A game continues after a verdict without fraud proofs, and a later entry logs its result.
+    continues_games: bool = False
 
 
 # A disproved pass changes only certificates in version 1, so that rule needs no revision there.
@@ -127,6 +129,7 @@ REVISION_3 = replace(
     removes_in_parts=True,
     keeps_trials=True,
     has_repeat_weights=True,
+    continues_games=True,
     exhausts_pending_probations=True,
     repeats_final_audits=True,
     keeps_windows=True,

@@ -22,6 +22,7 @@ from roundledger.protocol.api.attestations import (
     LedgerNoticeRead,
     LedgerNoticeReply,
 )
+from roundledger.protocol.api.browsing import GET_EVIDENCE, EvidenceRead
 from roundledger.protocol.api.reads import READ_ENTRIES, EntriesRead, ParticipantRead
 from roundledger.protocol.api.stripes import GET_OPTIMIZER, ObjectRead
 from roundledger.protocol.certificates import (
@@ -36,6 +37,8 @@ from roundledger.protocol.cosignatures import verify_cosignatures
 from roundledger.protocol.encoding import Buffer, decode
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.evidence import FraudProof
+from roundledger.protocol.games import RecordGame
 from roundledger.protocol.history import Conviction, Offence
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
@@ -229,9 +232,12 @@ async def fetch_conviction_evidence(
         item
         for item in convictions
         if item.participant_index == participant_index
-        and item.offence in (Offence.FALSE_OPERATION, Offence.EQUIVOCATION)
+        and (item.operation_name or item.offence is Offence.EQUIVOCATION)
     )
-    return ConvictionEvidence(await _fetch_offence(reader, run, next(provable, latest)), notice)
+    for conviction in provable:
+        with suppress(NotFoundError):  # A game can name an operation without a proof.
+            return ConvictionEvidence(await _fetch_offence(reader, run, conviction), notice)
+    return ConvictionEvidence(await _fetch_offence(reader, run, latest), notice)
 
 
 async def fetch_conviction_notice(
@@ -253,22 +259,38 @@ async def _fetch_offence(
             "run, which has the proof"
         )
     enrollment = await fetch_enrollment(reader, participant_index)
-    match await _fetch_command(reader, conviction.log_index):
-        case entries.RecordEquivocation(proof):
-            return EquivocationEvidence(run.signed_manifest, enrollment, proof)
-        case entries.RecordVerdict(verdict):
-            for fraud_proof in verdict.fraud_proofs:
-                if fraud_proof.party_index != participant_index:
-                    continue
-                if not (claim := fraud_proof.claim).exclusions_digest:
-                    return FraudEvidence(run.signed_manifest, enrollment, fraud_proof)
-                amendments = (await reader.fetch_takedowns()).training
-                training = select_training(amendments, claim.body.slot.round_number)
-                return AmendedFraudEvidence(run.signed_manifest, enrollment, fraud_proof, training)
+    command, reason = await _fetch_command(reader, conviction.log_index), ""
+    if isinstance(command, entries.RecordEquivocation):
+        return EquivocationEvidence(run.signed_manifest, enrollment, command.proof)
+    proofs = command.verdict.fraud_proofs if isinstance(command, entries.RecordVerdict) else ()
+    if not proofs:
+        proofs, reason = await _fetch_game_proofs(reader, conviction.log_index)
+    for proof in proofs:
+        if proof.party_index != participant_index:
+            continue
+        if not (claim := proof.claim).exclusions_digest:
+            return FraudEvidence(run.signed_manifest, enrollment, proof)
+        amendments = (await reader.fetch_takedowns()).training
+        training = select_training(amendments, claim.body.slot.round_number)
+        return AmendedFraudEvidence(run.signed_manifest, enrollment, proof, training)
     raise NotFoundError(
         f"participant {participant_index} was convicted ({conviction.offence}) by re-execution, "
-        "which has no short proof; `roundledger replay` of an export checks it"
+        f"which has no short proof{reason}; `roundledger replay` of an export checks it"
     )
+
+
+async def _fetch_game_proofs(
+    reader: Reader, verdict_index: int
+) -> tuple[tuple[FraudProof, ...], str]:
+    """Return the proofs that followed a verdict, and a suffix that explains a missing one."""
+    request = EvidenceRead(verdict_index, min_log_index=verdict_index)
+    evidence = (await reader.session.call_replica(GET_EVIDENCE, request)).evidence
+    if evidence.game_index is None:
+        return (), " yet: the bisection continues, so try again later" * evidence.is_game_open
+    command = await _fetch_command(reader, evidence.game_index)
+    if not isinstance(command, RecordGame):
+        raise VerificationError(f"ledger entry {evidence.game_index} is not the result of a game")
+    return command.result.fraud_proofs, f": {command.result.summary.describe_outcome()}"
 
 
 async def fetch_enrollment(reader: Reader, participant_index: ParticipantIndex) -> Enrollment:

@@ -33,6 +33,7 @@ from tests.oracle.frozen.audits.presumed_passes import (
 from tests.oracle.frozen.audits.probation import exhaust_pending_probation, grant_probation
 from tests.oracle.frozen.audits.rechecks import complete_recheck, has_recheck
 from tests.oracle.frozen.audits.trials import complete_trial, find_final_trial, has_trial
+from tests.oracle.frozen.games import continue_game
 from tests.oracle.frozen.levels import check_header_level
 from tests.oracle.frozen.rollback import apply_convictions
 from tests.oracle.frozen.state import (
@@ -341,6 +342,7 @@ def record_verdict(state: LedgerState, command: RecordVerdict) -> None:
         state.certificate_link = state.link
         _withdraw_credit(state, command)
     unconfirmed_challenges = () if verdict.reexecution else _list_challenges(state, header)
+    continue_game(state, verdict, convictions)
     state.disputes = [dispute for dispute in state.disputes if dispute.header != header]
     contributions, is_false = _list_contributions(state, header), _is_header_false(verdict)
     for contribution in contributions if verdict.reexecution else ():

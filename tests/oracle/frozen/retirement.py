@@ -5,6 +5,7 @@ No stored ledger has that order, so its rule holds in every version.
 
 from roundledger.protocol import entries, orders
 from roundledger.protocol.draws import RequestRechecks
+from roundledger.protocol.games import OpenLateGame, RecordGame
 from tests.oracle.frozen.audits.presumed_passes import list_presumed_passes
 from tests.oracle.frozen.state import LedgerState, RejectedCommandError
 
@@ -15,6 +16,8 @@ _CLOSED_COMMANDS = (
     entries.RecordEquivocation,
     entries.SuspectEquivocation,
     entries.RecordVariation,
+    OpenLateGame,
+    RecordGame,
     RequestRechecks,
 )
 _CLOSED_ACTIONS = (orders.Withdraw, orders.Pardon)

@@ -14,7 +14,7 @@ from msgspec import Struct, field
 
 from roundledger.protocol.amendments import Amendments, Training
 from roundledger.protocol.api.reads import Phase
-from roundledger.protocol.audits import Challenge
+from roundledger.protocol.audits import Challenge, SlotResult
 from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
 from roundledger.protocol.contributions import Header, SignedHeader
 from roundledger.protocol.digests import Digest
@@ -131,6 +131,10 @@ class Dispute(Struct):
     @property
     def header(self) -> Header:
         return self.challenge.body.header.body
+
+    @property
+    def party_indexes(self) -> tuple[ParticipantIndex, ParticipantIndex]:
+        return self.header.executor_index, self.challenge.body.challenger_index
 
     def holds_round(self, round_: "Round") -> bool:
         accused = self.header.executor_index
@@ -295,6 +299,25 @@ class Round(Struct):
         yield from self.abandoned.values()
 
 
+class OpenGame(Struct):
+    """See `games`."""
+
+    verdict_index: LogIndex
+    dispute: Dispute
+    # The parties that the verdict convicted.
+    convicted_indexes: tuple[ParticipantIndex, ...]
+
+
+class UnchallengedFake(Struct):
+    """A header whose verdict preceded the challenges of its assigned auditors. See `games`."""
+
+    verdict_index: LogIndex
+    header: Header
+    stripe_weights: tuple[Digest, ...]
+    true_result: SlotResult
+    auditor_indexes: tuple[ParticipantIndex, ...]
+
+
 class LedgerState(Struct):
     run_id: Digest
     manifest: AnyManifest
@@ -369,6 +392,11 @@ class LedgerState(Struct):
 
     next_contribution_id: ContributionId = ContributionId(0)
     disputes: list[Dispute] = field(default_factory=list)
+    open_games: list[OpenGame] = field(default_factory=list)
+    # By executor index: that of its latest conviction.
+    unchallenged_fakes: dict[ParticipantIndex, UnchallengedFake] = field(default_factory=dict)
+    # By the log index of a verdict: that of the result of its game.
+    game_indexes: dict[int, LogIndex] = field(default_factory=dict)
     # See `suspicions`.
     suspicions: list[EquivocationProof] = field(default_factory=list)
 

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from roundledger.protocol import entries, orders
 from roundledger.protocol.encoding import Buffer, decode
 from roundledger.protocol.entries import Command, Entry, extend_chain
+from roundledger.protocol.games import OpenLateGame, RecordGame
 from roundledger.protocol.groups import AdvanceMove
 from roundledger.protocol.history import FinalRound
 from roundledger.protocol.identifiers import LogIndex
@@ -17,6 +18,7 @@ from roundledger.protocol.levels import RecordLevel
 from roundledger.protocol.profiles import RecordProfile
 from tests.oracle.frozen import disputes, participants, rounds, suspicions, variations
 from tests.oracle.frozen.audits.commands import apply_audit_command
+from tests.oracle.frozen.games import open_late_game, record_game
 from tests.oracle.frozen.groups import advance_move
 from tests.oracle.frozen.levels import record_level_report
 from tests.oracle.frozen.losses import record_late_loss
@@ -96,6 +98,10 @@ def _apply_command(state: LedgerState, command: Command) -> FinalRound | None:
             disputes.open_dispute(state, command)
         case entries.RecordVerdict():
             disputes.record_verdict(state, command)
+        case OpenLateGame(challenge):
+            open_late_game(state, challenge)
+        case RecordGame(result):
+            record_game(state, result)
         case entries.ConfirmChallenge(challenge):
             disputes.confirm_challenge(state, challenge.body)
         case entries.RecordUntriedEquivocation(proof):

@@ -58,6 +58,8 @@ PASS_BATCH_DELAY_MS = 50
 PASS_HEDGE_FACTOR = 4
 # The reply to an answer may arrive this long after the duties that no longer list its audit.
 ANSWER_GRACE_MS = 2_000
+# In move timeouts: how long a hinted audit continues after the duties have withdrawn it.
+LATE_CHALLENGE_TIMEOUT_COUNT = 4
 # The least time between two answers to one audit, as a share of a round.
 ANSWER_INTERVAL_ROUND_FRACTION = 1 / 20
 # Per lane of the device: the audits that may hold their inputs while others run.
@@ -66,7 +68,7 @@ MAX_SUSPENDED_AUDITS = 3
 PACING_SLACK_MS = 50
 FINDING_POLL_INTERVAL_MS = 1_000
 HINT_TIMEOUT_MS = 5_000
-# A hint saves one execution, and can cost the fraud proof. An execution must exceed both of these.
+# A hint saves one execution, and can delay the fraud proof. An execution must exceed both of these.
 MIN_HINTED_ROUND_FRACTION = 1 / 10
 MIN_HINTED_EXECUTION_MS = 250
 
@@ -214,6 +216,7 @@ class _Audit:
     has_inputs: bool = False
     is_computed: bool = False
     is_answering: bool = False
+    has_hinted: bool = False
     # The log index of the latest duties that list it, and an event for each such reply.
     listed_index: int = 0
     listed_event: asyncio.Event = field(default_factory=asyncio.Event)
@@ -244,8 +247,13 @@ class Auditor:
             audit.listed_event.set()
             self._audits[key] = audit
         for audit in withdrawn_audits.values():
-            if audit.worker and audit.is_answering:
-                asyncio.get_running_loop().call_later(ANSWER_GRACE_MS / 1000, audit.worker.cancel)
+            loop = asyncio.get_running_loop()
+            if audit.worker and audit.has_hinted and not audit.is_computed:
+                # The verdict has overtaken its challenge, which the bisection still needs.
+                grace_ms = LATE_CHALLENGE_TIMEOUT_COUNT * self._context.resources.move_timeout_ms
+                loop.call_later(grace_ms / 1000, audit.worker.cancel)
+            elif audit.worker and audit.is_answering:
+                loop.call_later(ANSWER_GRACE_MS / 1000, audit.worker.cancel)
             elif audit.worker:
                 audit.worker.cancel()
             audit.worker = None  # Its traceback refers to `audit`, and to the weights.
@@ -340,14 +348,15 @@ class Auditor:
             inputs = await self._loads.load_in_background(load_inputs)
             audit.has_inputs = True
             self._change_event.set()
-            send_hints = partial(self._send_hints, audit.task, get_work_factor(inputs[1].training))
+            send_hints = partial(self._send_hints, audit, get_work_factor(inputs[1].training))
             return await reexecute_header(self._context, header, inputs, send_hints)
 
-    def _send_hints(self, task: AuditTask, work_factor: int) -> None:
+    def _send_hints(self, audit: _Audit, work_factor: int) -> None:
         """Let the referees start while this machine repeats its execution. Nothing is retried."""
         context = self._context
         if not needs_head_start(context.engine, context.resources.round_ms, work_factor):
             return
+        task, audit.has_hinted = audit.task, True
         hint = Hint(
             auditor_index=context.participant_index,
             contribution_id=task.contribution_id,

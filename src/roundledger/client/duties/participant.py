@@ -261,7 +261,7 @@ class Participant:
             while True:
                 duties = await self._fetch_duties(poller, None)
                 self._update_disputes(duties, scope)
-                if not duties.disputes:
+                if not self._has_disputes(duties):
                     return
 
     async def _poll_duties(self, scope: TaskScope) -> Departure:
@@ -281,12 +281,13 @@ class Participant:
         while True:
             duties = await self._fetch_duties(poller, host.held_weights_digest)
             self._report_progress(duties)
-            if duties.is_convicted and duties.probation is not ProbationStatus.PENDING:
+            is_banned = duties.is_convicted and duties.probation is not ProbationStatus.PENDING
+            if is_banned and not self._has_disputes(duties, needs_verdict=True):
                 await self._await_recomputations()
                 # A successor's probation is a ban here, so only the successor knows the standing.
                 self.handover = duties.handover
                 return Departure.CONVICTED
-            if duties.is_run_complete and not (duties.disputes or duties.is_convicted):
+            if duties.is_run_complete and not (duties.is_convicted or self._has_disputes(duties)):
                 self.handover = duties.handover
                 return Departure.RUN_COMPLETE
             priorities.round_seconds = context.resources.round_ms / 1000
@@ -295,18 +296,32 @@ class Participant:
             if auditor:
                 priorities.order_audits(duties.audits)
                 auditor.update_duties(duties)
-            self._update_disputes(duties, scope)
+            priorities.order_disputes(duties.disputes)
+            self._update_disputes(duties, scope, loads)
 
-    def _update_disputes(self, duties: Duties, scope: TaskScope) -> None:
+    def _has_disputes(self, duties: Duties, *, needs_verdict: bool = False) -> bool:
+        """A game after its verdict counts until the participant has left it, or has a successor."""
+        for dispute in duties.disputes:
+            _, task = self._dispute_tasks.get(dispute.header.body, (None, None))
+            is_over = duties.handover is not None or (task is not None and task.done())
+            if not (is_over if dispute.has_verdict else needs_verdict):
+                return True
+        return False
+
+    def _update_disputes(
+        self, duties: Duties, scope: TaskScope, loads: LoadPriorities | None = None
+    ) -> None:
         context = self._context
         obsolete_tasks, self._dispute_tasks = self._dispute_tasks, {}
         for dispute in duties.disputes:
             header = dispute.header.body
             entry = obsolete_tasks.pop(header, None)
             if entry is None:
-                responder = DisputeResponder(context, dispute)
+                responder = DisputeResponder(context, dispute, loads)
                 entry = responder, scope.create_task(responder.run())
                 context.emit_event(DisputeJoined(header))
+            if dispute.has_verdict:
+                entry[0].record_verdict()
             self._dispute_tasks[header] = entry
         for _, task in obsolete_tasks.values():
             task.cancel()

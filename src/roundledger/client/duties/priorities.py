@@ -5,7 +5,7 @@
 | 0    | The own slot, once it has no slack before its deadline                       |
 | 1    | Disputes, then audits of rounds before the slot's, except best-effort ones   |
 | 2    | The own slot, then those of other hosts                                      |
-| 3    | Other audits                                                                 |
+| 3    | Disputes that have their verdict, then other audits                          |
 
 Hosts are training on the contributions of rank 1, so a fake among them wastes the slot anyway. But
 a late slot delays its own audit, so it yields only to first audits and their duplicates, and only
@@ -22,7 +22,7 @@ from contextlib import contextmanager
 from typing import TypeVar
 
 from roundledger.client.execution.compute import ComputeEngine, ComputeJob, Purpose, Rank
-from roundledger.protocol.api.participation import AuditTask
+from roundledger.protocol.api.participation import AuditTask, DisputeTask
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.identifiers import (
@@ -52,6 +52,7 @@ class DevicePriorities:
         self._participant_index = participant_index
         self.round_seconds = round_ms / 1000
         self._audits: dict[Slot, tuple[int, AuditReason]] = {}
+        self._decided_slots: set[Slot] = set()
         self._slot_round = 0
         # Of the latest slot. The engine's speed is that of a lower slot.
         self._work_factor = 1
@@ -66,6 +67,12 @@ class DevicePriorities:
             task.header.body.slot: (index, task.reason) for index, task in enumerate(tasks)
         }
         self._engine.reschedule_jobs()
+
+    def order_disputes(self, tasks: Sequence[DisputeTask]) -> None:
+        slots = {task.header.body.slot for task in tasks if task.has_verdict}
+        if slots != self._decided_slots:
+            self._decided_slots = slots
+            self._engine.reschedule_jobs()
 
     def plan_slot(
         self, round_number: int, deadline_time: float | None, work_factor: int = 1
@@ -122,7 +129,7 @@ class DevicePriorities:
         if job.purpose is Purpose.SLOT:
             return (0 if self._is_slot_urgent else 2, slot.host_index != self._participant_index)
         if job.purpose is Purpose.DISPUTE:
-            return (1, -1)
+            return (3 if slot in self._decided_slots else 1, -1)
         # An audit that the ledger does not list is the participant's own choice.
         index, reason = self._audits.get(slot, (0, AuditReason.BEST_EFFORT))
         is_urgent = reason is not AuditReason.BEST_EFFORT and slot.round_number < self._slot_round

@@ -3,14 +3,16 @@
 import asyncio
 import logging
 from collections.abc import Callable
+from contextlib import AsyncExitStack
 from functools import partial
 from typing import TypeVar
 
 from roundledger.client.duties.context import ParticipantContext
+from roundledger.client.duties.priorities import LoadPriorities
 from roundledger.client.events import DisputeLeft
 from roundledger.client.execution.compute import ComputeJob, Purpose
 from roundledger.client.execution.runner import run_within_memory
-from roundledger.concurrency import run_concurrently
+from roundledger.concurrency import get_monotonic_ms, run_concurrently
 from roundledger.dispute.party import Party, WithdrawalError
 from roundledger.protocol.api.disputes import (
     GET_QUESTION,
@@ -33,6 +35,8 @@ MIN_POLL_TIMEOUT_MS = 1_000
 MAX_POLL_TIMEOUT_MS = 10_000
 SUBMIT_TIMEOUT_MS = 5_000
 RETRY_INTERVAL_MS = 250
+# After the verdict, a party leaves once it has had no question for this many move timeouts.
+MAX_IDLE_TIMEOUT_COUNT = 8
 
 T = TypeVar("T")
 
@@ -42,8 +46,12 @@ logger = logging.getLogger(__name__)
 class DisputeResponder:
     """One participant's side of the dispute about one header."""
 
-    def __init__(self, context: ParticipantContext, task: DisputeTask) -> None:
+    def __init__(
+        self, context: ParticipantContext, task: DisputeTask, loads: LoadPriorities | None = None
+    ) -> None:
+        self.has_verdict = task.has_verdict
         self._context = context
+        self._loads = loads or LoadPriorities()
         self._task = task
         self._header = header = task.header.body
         self._header_digest = hash_header(context.run.run_id, header)
@@ -53,19 +61,31 @@ class DisputeResponder:
         self._party: Party | None = None
         self._party_lock = asyncio.Lock()
         self._has_left = False
+        # Holds the memory of the trace, from the first question that needs it.
+        self._reservation: AsyncExitStack | None = None
+        # The time of the start, the verdict or the latest answer.
+        self._active_ms = 0
 
     async def run(self) -> None:
-        """Poll every referee until cancelled. The caller cancels when the dispute has closed."""
+        """Poll every referee until cancelled. The caller cancels when the game has ended."""
         context = self._context
         try:
             # The first question needs the step digests, and its timeout need not cover them.
             await context.retry_computation(partial(self._answer_question, CommitmentQuestion()))
-            async with context.resources.spare_memory.reserve_dispute():  # For the trace.
-                await run_concurrently(map(self._poll_referee, context.resources.referee_names))
+            self._active_ms = get_monotonic_ms()
+            await run_concurrently(map(self._poll_referee, context.resources.referee_names))
         except WithdrawalError as error:
             self._leave_dispute(error)
         finally:
             self._party = None  # It holds the trace and the weights.
+            await self._release_trace()
+
+    async def _release_trace(self) -> None:
+        if self._party:
+            self._party.discard_trace()
+        reservation, self._reservation = self._reservation, None
+        if reservation:
+            await reservation.aclose()
 
     async def verify_signed_result(self) -> None:
         """Tell the user if this machine does not reproduce its whole signed result."""
@@ -80,11 +100,16 @@ class DisputeResponder:
             self._has_left = True
             self._context.emit_event(DisputeLeft(self._header, str(error)))
 
-    async def _compute(self, start_computation: Callable[[Party], Computation[T]]) -> T:
+    async def _compute(
+        self, start_computation: Callable[[Party], Computation[T]], *, needs_trace: bool = False
+    ) -> T:
         context, job = self._context, ComputeJob(Purpose.DISPUTE, self._header.slot)
         async with self._party_lock:
             self._party = self._party or await self._create_party()
             start, memory = partial(start_computation, self._party), context.resources.spare_memory
+            if needs_trace and not self._reservation:
+                await (stack := AsyncExitStack()).enter_async_context(memory.reserve_dispute())
+                self._reservation = stack
             try:
                 with context.resources.discard_corrupt_inputs():
                     return await run_within_memory(context.engine, job, start, memory)
@@ -98,7 +123,10 @@ class DisputeResponder:
             self._task.stripe_weights,
             self._task.header.exclusions_digest,
         )
-        weights, dataset = await context.load_inputs(slot, stripe_weights, named_digest)
+        load = partial(context.load_inputs, slot, stripe_weights, named_digest)
+        weights, dataset = await (
+            self._loads.load_in_background(load) if self.has_verdict else load()
+        )
         if isinstance(dataset, MappedDataset):
             # A fraud proof is checked without the ledger, so the excluded chunk itself would
             # disprove a true claim about this slot.
@@ -120,7 +148,10 @@ class DisputeResponder:
         async with self._party_lock:
             self._party = self._party or await self._create_party()
             answer = self._party.find_ready_answer(question)
-        return answer or await self._compute(lambda party: party.compute_answer(question))
+        return answer or await self._compute(
+            lambda party: party.compute_answer(question),
+            needs_trace=not isinstance(question, CommitmentQuestion),
+        )
 
     async def _build_move(self, question: Question) -> MoveRequest:
         answer = await self._answer_question(question)
@@ -129,7 +160,7 @@ class DisputeResponder:
 
     async def _poll_referee(self, referee_name: str) -> None:
         context, transport = self._context, self._context.session.transport
-        while True:
+        while not self._is_abandoned():
             # A poll that is lost must leave time for the move.
             timeout_ms = context.resources.move_timeout_ms // 2
             timeout_ms = min(max(timeout_ms, MIN_POLL_TIMEOUT_MS), MAX_POLL_TIMEOUT_MS)
@@ -142,6 +173,7 @@ class DisputeResponder:
                 )
                 if reply.question is not None:
                     request = await self._build_move(reply.question)
+                    self._active_ms = get_monotonic_ms()
                     await transport.call(
                         referee_name, SUBMIT_MOVE, request, timeout_ms=SUBMIT_TIMEOUT_MS
                     )
@@ -151,3 +183,17 @@ class DisputeResponder:
                 # A missed move costs the referee a re-execution and cannot convict the party.
                 logger.debug("cannot answer %s: %s", referee_name, error)
                 await asyncio.sleep(RETRY_INTERVAL_MS / 1000)
+            # An opponent that delays this game must not keep the memory from another one.
+            is_idle = get_monotonic_ms() - self._active_ms >= timeout_ms // 2
+            is_contended = context.resources.spare_memory.is_contended
+            if is_idle and is_contended and not self._party_lock.locked():
+                await self._release_trace()
+
+    def _is_abandoned(self) -> bool:
+        """Return whether a game that holds nothing seems to have no referee."""
+        max_idle_ms = MAX_IDLE_TIMEOUT_COUNT * self._context.resources.move_timeout_ms
+        return self.has_verdict and get_monotonic_ms() - self._active_ms >= max_idle_ms
+
+    def record_verdict(self) -> None:
+        if not self.has_verdict:
+            self.has_verdict, self._active_ms = True, get_monotonic_ms()

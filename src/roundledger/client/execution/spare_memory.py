@@ -24,6 +24,11 @@ class SpareMemory:
         self._counter_lock = RLock()
         self._dispute_lock = asyncio.Lock()
 
+    @property
+    def is_contended(self) -> bool:
+        """Return whether a dispute waits for memory."""
+        return self._free_bytes < 0
+
     def try_acquire_suspension(self) -> bool:
         with self._counter_lock:
             if is_available := self._suspended_bytes <= self._free_bytes:

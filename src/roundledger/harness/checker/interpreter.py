@@ -25,6 +25,7 @@ from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.enrollment import Enrollment, InviteHolder
+from roundledger.protocol.games import OpenLateGame, RecordGame
 from roundledger.protocol.groups import AdvanceMove
 from roundledger.protocol.history import CommittedRound, Variation
 from roundledger.protocol.identifiers import ParticipantIndex, RoundNumber
@@ -40,6 +41,8 @@ CLOSED_COMMANDS = (
     entries.RecordEquivocation,
     entries.SuspectEquivocation,
     entries.RecordVariation,
+    OpenLateGame,
+    RecordGame,
 )
 
 

@@ -10,6 +10,7 @@ from roundledger.protocol.audits import AuditReason, SlotResult
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Message, Positive, Unsigned
+from roundledger.protocol.games import GameSummary
 from roundledger.protocol.history import StruckContribution
 from roundledger.protocol.identifiers import (
     LogIndexField,
@@ -132,6 +133,11 @@ class EvidenceSummary(Message, frozen=True):
     is_varying: bool = False
     # The struck contributions that the referee had no time for, and named as presumed fakes.
     presumed_count: Unsigned = 0
+    # The game continues after the verdict.
+    is_game_open: bool = False
+    # The result of that game, and the entry that holds it and its fraud proofs.
+    game: GameSummary | None = None
+    game_index: Unsigned | None = None
 
 
 class EvidenceReply(Reply, frozen=True):

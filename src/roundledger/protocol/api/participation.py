@@ -70,6 +70,8 @@ class DisputeTask(Message, frozen=True):
 
     header: SignedHeader
     stripe_weights: tuple[Digest, ...]
+    # The game only adds evidence now, so nothing waits for the answers.
+    has_verdict: bool = False
 
 
 class Duties(Reply, frozen=True):

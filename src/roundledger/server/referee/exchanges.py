@@ -1,11 +1,13 @@
 """Carries the questions of running games to their parties, and the answers back."""
 
 import asyncio
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from roundledger.dispute.credentials import GameCredentials
 from roundledger.dispute.game import Game
 from roundledger.ledger.authentication import get_public_key
+from roundledger.ledger.games import find_open_game
 from roundledger.protocol.api.common import Reply
 from roundledger.protocol.api.disputes import (
     Answer,
@@ -24,8 +26,11 @@ from roundledger.server.key_limits import KeyLimiter, TrackedRequest
 from roundledger.server.polls import ParkedPolls
 from roundledger.server.waiting import ChangeNotifier
 
+# In move timeouts. After a verdict, an unconvicted party first recomputes its slots.
+RECOMPUTATION_TIMEOUT_COUNT = 2
 
-@dataclass
+
+@dataclass(eq=False)
 class _Exchange:
     """The question that one game has open. It is None while the game advances."""
 
@@ -35,12 +40,15 @@ class _Exchange:
     # By party index.
     answers: dict[int, Answer] = field(default_factory=dict)
 
+    def list_awaited(self) -> list[int]:
+        return [index for index in self.asked_parties if index not in self.answers]
+
 
 class ExchangeRouter:
     def __init__(self, follower: LedgerFollower) -> None:
         self._follower = follower
-        # By header digest.
-        self._exchanges: dict[Digest, _Exchange] = {}
+        # By header digest, newest first. A game can outlast its verdict and meet a new dispute.
+        self._exchanges: dict[Digest, list[_Exchange]] = {}
         # By header digest and party index.
         self._polls: ParkedPolls[tuple[Digest, int]] = ParkedPolls()
         self._changes = ChangeNotifier()
@@ -48,22 +56,53 @@ class ExchangeRouter:
         follower.entry_listeners.append(lambda _: self._changes.notify())
 
     async def play_game(
-        self, header_digest: Digest, game: Game, credentials: GameCredentials
+        self,
+        header_digest: Digest,
+        open_index: int,
+        game: Game,
+        credentials: GameCredentials,
+        report_delay: Callable[[], None],
     ) -> None:
-        """Run `game` to its end. Each exchange has its own timeout."""
-        self._exchanges[header_digest] = exchange = _Exchange(credentials)
+        """Run the `game` of the dispute at `open_index` to its end.
+
+        Each exchange has its own timeout. `report_delay` tells that no verdict should wait for it.
+        """
+        exchanges = self._exchanges.setdefault(header_digest, [])
+        exchanges.insert(0, exchange := _Exchange(credentials))
         try:
             while game.question is not None:
                 exchange.question, exchange.asked_parties = game.question, game.asked_parties
                 exchange.answers = {}
                 self._polls.wake_polls((header_digest, index) for index in game.asked_parties)
-                await self._changes.wait_until(
-                    lambda: self._is_complete(exchange), self._follower.state.policy.move_timeout_ms
-                )
+                await self._wait_for_unconvicted(exchange, 1)
+                if exchange.list_awaited() and self._follower.state.rules.continues_games:
+                    report_delay()
+                    await self._wait_for_late_answers(exchange, open_index)
                 exchange.question = None
                 await asyncio.to_thread(game.advance, exchange.answers)
         finally:
-            del self._exchanges[header_digest]
+            exchanges.remove(exchange)
+            if not exchanges:
+                del self._exchanges[header_digest]
+
+    async def _wait_for_unconvicted(self, exchange: _Exchange, timeout_count: int) -> None:
+        """Return once all have answered, a convicted party is awaited, or the timeouts are over."""
+
+        def is_over() -> bool:
+            awaited = exchange.list_awaited()
+            return not awaited or any(i in self._follower.state.convictions for i in awaited)
+
+        timeout_ms = timeout_count * self._follower.state.policy.move_timeout_ms
+        await self._changes.wait_until(is_over, timeout_ms)
+
+    async def _wait_for_late_answers(self, exchange: _Exchange, open_index: int) -> None:
+        """A party counts as silent only after the verdict, when nothing waits for it."""
+        follower, wait_until = self._follower, self._changes.wait_until
+        await wait_until(
+            lambda: not exchange.list_awaited() or find_open_game(follower.state, open_index), None
+        )
+        await wait_until(lambda: not exchange.list_awaited(), follower.state.policy.move_timeout_ms)
+        await self._wait_for_unconvicted(exchange, RECOMPUTATION_TIMEOUT_COUNT)
 
     async def get_question(self, read: QuestionRead) -> QuestionReply:
         key = read.header_digest, read.party_index
@@ -81,8 +120,8 @@ class ExchangeRouter:
         if party_index not in follower.state.participants:
             await follower.synchronize()
         state = follower.state
-        if self._find_question(header_digest, party_index) == move.question:
-            exchange = self._exchanges[header_digest]
+        exchange = self._find_exchange(header_digest, party_index)
+        if exchange and exchange.question == move.question:
             exchange.credentials.verify_move(move)
             exchange.answers[party_index], tracked.has_effect = move.answer, True
             self._changes.notify()
@@ -93,12 +132,11 @@ class ExchangeRouter:
     def _find_question(
         self, header_digest: Digest, party_index: ParticipantIndex
     ) -> Question | None:
-        exchange = self._exchanges.get(header_digest)
-        if exchange is None or party_index in exchange.answers:
-            return None
-        return exchange.question if party_index in exchange.asked_parties else None
+        exchange = self._find_exchange(header_digest, party_index)
+        return exchange.question if exchange else None
 
-    def _is_complete(self, exchange: _Exchange) -> bool:
-        """A convicted party's client stops, so its answer is not worth a timeout."""
-        awaited = [index for index in exchange.asked_parties if index not in exchange.answers]
-        return not awaited or any(index in self._follower.state.convictions for index in awaited)
+    def _find_exchange(
+        self, header_digest: Digest, party_index: ParticipantIndex
+    ) -> _Exchange | None:
+        exchanges = self._exchanges.get(header_digest, ())
+        return next((i for i in exchanges if i.question and party_index in i.list_awaited()), None)

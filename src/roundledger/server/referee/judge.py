@@ -9,21 +9,20 @@ from dataclasses import dataclass, field
 from roundledger.client.calls.reader import Reader
 from roundledger.client.execution.reference import fetch_base_weights
 from roundledger.concurrency import get_monotonic_ms, retry_until_success, wait_for_event
-from roundledger.dispute.credentials import GameCredentials
-from roundledger.dispute.game import Game
-from roundledger.ledger.amendments import select_header_training
 from roundledger.ledger.audits.hooks import has_pending_audit
-from roundledger.ledger.authentication import get_public_key, iterate_signed_statements
+from roundledger.ledger.authentication import iterate_signed_statements
 from roundledger.ledger.disputes import (
     list_challenges,
     list_convictions,
     list_header_records,
     needs_reexecution,
 )
+from roundledger.ledger.games import find_open_game
+from roundledger.ledger.state import Dispute
 from roundledger.ledger.suspicions import build_untried_command
 from roundledger.ledger.takedowns import has_removed_data, may_read_removed_data
-from roundledger.protocol.audits import Challenge, SlotResult, get_claimed_result
-from roundledger.protocol.contributions import Header, Slot, hash_header
+from roundledger.protocol.audits import SlotResult, get_claimed_result
+from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import (
     Command,
@@ -34,11 +33,13 @@ from roundledger.protocol.entries import (
 )
 from roundledger.protocol.errors import CorruptMemoryError, RoundledgerError, VerificationError
 from roundledger.protocol.evidence import EquivocationProof, FraudProof, Verdict
+from roundledger.protocol.games import RecordGame
 from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.signatures import verify_signature
 from roundledger.server.follower import LedgerFollower
 from roundledger.server.node import NodeContext
+from roundledger.server.referee.bisector import Bisector, build_result
 from roundledger.server.referee.cases import Case
 from roundledger.server.referee.confirmer import Confirmer
 from roundledger.server.referee.conviction_guard import ConvictionGuard
@@ -81,6 +82,7 @@ class Judge:
         confirmer: Confirmer,
     ) -> None:
         self.router = ExchangeRouter(follower)
+        self._bisector = Bisector(context.run, follower, self.router, evaluator, confirmer)
         self.guard = ConvictionGuard(context, evaluator)
         self.counts = Counter(games=0, aborted_games=0, verdicts=0)
         self._context = context
@@ -88,7 +90,6 @@ class Judge:
         self._problems = context.problems
         self._follower = follower
         self._evaluator = evaluator
-        self._confirmer = confirmer
         self._prompt_ms = settings.prompt_game_ms
         self._conviction_lock = asyncio.Lock()
         # The keys that each permitted verdict convicts, until the ledger has answered it.
@@ -97,40 +98,38 @@ class Judge:
         # Notified at each entry, and at the start of each game.
         self._changes = ChangeNotifier()
         follower.entry_listeners.append(lambda _: self._changes.notify())
+        follower.reset_listeners.append(self._changes.notify)
 
-    async def play_game(self, challenge: Challenge) -> None:
-        """Keep the game's proofs for `settle_case` until cancelled, when the dispute has closed."""
-        header, manifest = challenge.header.body, self._run.manifest
-        self._games[header] = progress = _GameProgress(
-            get_monotonic_ms() + self._compute_prompt_ms()
-        )
+    async def play_game(self, dispute: Dispute) -> None:
+        """Give the game's proofs to the verdict, or else log its result after the verdict."""
+        header, follower = dispute.header, self._follower
+        progress = _GameProgress(get_monotonic_ms() + self._compute_prompt_ms())
+        if not find_open_game(follower.state, dispute.open_index):
+            self._games[header] = progress
         self._changes.notify()
         try:
-            try:
-                if await self._evaluator.reads_replacement(challenge.header):
-                    # A proof is checked without the ledger, so it could disprove a true claim.
-                    raise VerificationError("the slot reads a replacement of excluded data")
-                game = await self._obtain_proofs(challenge)
-                progress.fraud_proofs, progress.exchange_count = (
-                    game.fraud_proofs,
-                    game.exchange_count,
-                )
-                progress.end_event.set()
-                # A proof cannot tell fraud from a result that varies, as a plug-in's can.
-                if (
-                    is_built_in(manifest.recipe.program.name)
-                    and not progress.is_awaited
-                    and not needs_reexecution(self._follower.state, header, game.fraud_proofs)
-                ):
-                    verdict = Verdict(
-                        challenge.header, game.fraud_proofs, None, game.exchange_count
+            summary, proofs = await self._bisector.obtain_result(dispute, progress.end_event.set)
+            self.counts["games"] += 1
+            self.counts["aborted_games"] += not proofs
+            progress.fraud_proofs, progress.exchange_count = proofs, summary.exchange_count
+            progress.end_event.set()
+            # A proof cannot tell fraud from a result that varies, as a plug-in's can.
+            if (
+                is_built_in(self._run.manifest.recipe.program.name)
+                and not progress.is_awaited
+                and not find_open_game(follower.state, dispute.open_index)
+                and not needs_reexecution(follower.state, header, proofs)
+            ):
+                signed_header = dispute.challenge.body.header
+                try:
+                    await self._propose_verdict(
+                        Verdict(signed_header, proofs, None, summary.exchange_count)
                     )
-                    await self._propose_verdict(verdict)
-            except RoundledgerError as error:
-                logger.warning(
-                    "the re-execution decides, because a game has no usable proof: %s", error
-                )
-                progress.end_event.set()
+                except RoundledgerError as error:
+                    logger.warning("the re-execution decides, and not the game's proof: %s", error)
+            while not (game := find_open_game(follower.state, dispute.open_index)):
+                await self._changes.wait_for_change()
+            await self.propose_command(RecordGame(build_result(game, summary, proofs)))
             await asyncio.Event().wait()
         finally:
             progress.end_event.set()  # A re-execution may be waiting for this game.
@@ -222,35 +221,6 @@ class Judge:
         default_ms = round(PROMPT_GAME_TIMEOUT_SHARE * self._follower.state.policy.move_timeout_ms)
         return min(default_ms, MAX_PROMPT_GAME_MS)
 
-    async def _obtain_proofs(self, challenge: Challenge) -> Game:
-        run, header = self._run, challenge.header.body
-        # A claim names its training, so a wrong one here gives no valid proof.
-        training = select_header_training(self._follower.state, challenge.header)
-        program = self._evaluator.resources.program.amend_training(training)
-        public_keys = {
-            index: get_public_key(self._follower.state, index)
-            for index in (header.executor_index, challenge.challenger_index)
-        }
-        game = Game(run, program, challenge, public_keys)
-        credentials = GameCredentials(run.run_id, public_keys)
-        await self.router.play_game(hash_header(run.run_id, header), game, credentials)
-        self.counts["games"] += 1
-        if game.abort_reason:
-            self.counts["aborted_games"] += 1
-            logger.info(
-                "a game about executor %d ended: %s", header.executor_index, game.abort_reason
-            )
-        for proof in game.fraud_proofs:
-            operation = program.graph.get_operation(
-                proof.claim.body.step_index, proof.operation_index
-            )
-            if run.manifest.rules.allows_takedowns and program.graph.exposes_data(operation):
-                # The owner may have to erase that data, and nothing leaves the ledger.
-                raise VerificationError(f"the proof about {operation.name!r} holds training data")
-            await self._confirmer.verify_proof(program, proof, public_keys[proof.party_index])
-            await self._evaluator.verify_release()
-        return game
-
     async def _obtain_results(self, case: Case) -> list[SlotResult]:
         """Return at least two equal results that share no memory."""
         expected_result = self._find_expected_result(case.header.body)
@@ -341,7 +311,8 @@ class Judge:
             self._proposed_convictions.remove(indexes)
 
     async def propose_command(
-        self, command: RecordVerdict | RecordVariation | RecordEquivocation | PresumeFakes
+        self,
+        command: RecordVerdict | RecordGame | RecordVariation | RecordEquivocation | PresumeFakes,
     ) -> None:
         """Retry through a failover, which must not cost another execution."""
         reply = await retry_until_success(
@@ -351,7 +322,7 @@ class Judge:
             lambda *_: self._verify_signatures(command),
         )
         if reply.rejection is None:
-            self.counts["verdicts"] += 1
+            self.counts["verdicts"] += not isinstance(command, RecordGame)
         else:
             logger.info("the ledger rejected a verdict: %s", reply.rejection)
 

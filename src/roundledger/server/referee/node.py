@@ -13,6 +13,7 @@ from roundledger.client.execution.reference import ReferenceMismatchError
 from roundledger.concurrency import get_monotonic_ms, wait_for_event
 from roundledger.ledger.audits.rechecks import can_request_recheck
 from roundledger.ledger.duties import list_unchecked_struck
+from roundledger.ledger.games import list_open_games
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol.api.common import Empty
@@ -256,8 +257,10 @@ class Referee:
         jobs: dict[Hashable, Job] = {}
         # One verdict closes all disputes on a header, so only its first challenger plays.
         first_disputes = {item.header: item for item in reversed(self._follower.state.disputes)}
-        for dispute in reversed(first_disputes.values()):
-            jobs[dispute.open_index] = partial(self._judge.play_game, dispute.challenge.body)
+        continued = (game.dispute for game in list_open_games(self.state))
+        for dispute in (*reversed(first_disputes.values()), *continued):
+            play_game = partial(self._judge.play_game, dispute)
+            jobs[dispute.open_index] = partial(self._repeat_job, play_game)
         for case in cases:
             jobs[case] = partial(self._repeat_job, partial(self._settle_case, case))
         for case in filter(self._needs_recheck, self._suspect_cases):

@@ -21,7 +21,7 @@ from roundledger.protocol.contributions import SignedHeader, Slot, build_contrib
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.errors import VerificationError
-from roundledger.protocol.evidence import Verdict
+from roundledger.protocol.evidence import FraudProof, Verdict
 from roundledger.protocol.history import (
     CommittedRound,
     FinalContribution,
@@ -121,8 +121,10 @@ class SpanChecker:
                     for item in passes:
                         by_auditor = self._knowledge_digests.setdefault(item.contribution_id, {})
                         by_auditor.setdefault(item.auditor_index, []).append(item.knowledge_digest)
-                case spans.VerdictLogged(log_index, verdict, party_keys):
-                    self._check_verdict(log_index, verdict, party_keys)
+                case spans.VerdictLogged(log_index, verdict):
+                    self._check_verdict(log_index, verdict)
+                case spans.FraudProofLogged(log_index, proof, party_key):
+                    self._check_fraud_proof(log_index, proof, party_key)
                 case spans.DataExcluded(exclusions):
                     self.recomputation.set_amendments(exclusions)
                 case spans.EquivocationLogged():
@@ -164,14 +166,13 @@ class SpanChecker:
             if list_voiding_convictions(state)
         }
 
-    def _check_verdict(self, log_index: int, verdict: Verdict, party_keys: list[PublicKey]) -> None:
-        for proof, key in zip(verdict.fraud_proofs, party_keys, strict=True):
-            training = self.recomputation.exclusions.training
-            check = partial(
-                verify_fraud_proof, self._run.run_id, self._program, proof, key, training
-            )
-            self._window.submit_task(_run_entry_check, log_index, check)
-            self.counts["fraud_proofs"] += 1
+    def _check_fraud_proof(self, log_index: int, proof: FraudProof, key: PublicKey) -> None:
+        training = self.recomputation.exclusions.training
+        check = partial(verify_fraud_proof, self._run.run_id, self._program, proof, key, training)
+        self._window.submit_task(_run_entry_check, log_index, check)
+        self.counts["fraud_proofs"] += 1
+
+    def _check_verdict(self, log_index: int, verdict: Verdict) -> None:
         if verdict.reexecution:
             commit, slot = self._final_commits.get(self.final_round_count), verdict.header.body.slot
             with label_errors(f"ledger entry {log_index}"):

@@ -22,7 +22,8 @@ from roundledger.protocol.contributions import Header, SignedHeader
 from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import VerificationError
-from roundledger.protocol.evidence import Verdict
+from roundledger.protocol.evidence import FraudProof, Verdict
+from roundledger.protocol.games import RecordGame
 from roundledger.protocol.history import ChainLink, CommittedRound, FinalRound
 from roundledger.protocol.identifiers import (
     ContributionId,
@@ -78,8 +79,12 @@ class PassesLogged(Struct, frozen=True, tag=True):
 class VerdictLogged(Struct, frozen=True, tag=True):
     log_index: int
     verdict: Verdict
-    # The key of the accused party of each fraud proof.
-    party_keys: list[PublicKey]
+
+
+class FraudProofLogged(Struct, frozen=True, tag=True):
+    log_index: int
+    proof: FraudProof
+    party_key: PublicKey
 
 
 class DataExcluded(Struct, frozen=True, tag=True):
@@ -103,6 +108,7 @@ Event = (
     | RoundFinalized
     | PassesLogged
     | VerdictLogged
+    | FraudProofLogged
     | EquivocationLogged
     | DataExcluded
     | FinalSlotClaimed
@@ -198,8 +204,15 @@ class SpanJob(Struct, frozen=True, tag=True):
             case entries.RecordVerdict(verdict, final_slot):
                 if final_slot:
                     yield FinalSlotClaimed(state.log_index, verdict.header.body, final_slot)
-                keys = [get_public_key(state, proof.party_index) for proof in verdict.fraud_proofs]
-                yield VerdictLogged(state.log_index, verdict, keys)
+                yield from _iterate_proof_events(state, verdict.fraud_proofs)
+                yield VerdictLogged(state.log_index, verdict)
+            case RecordGame(result):
+                yield from _iterate_proof_events(state, result.fraud_proofs)
+
+
+def _iterate_proof_events(state: LedgerState, proofs: tuple[FraudProof, ...]) -> Iterator[Event]:
+    for proof in proofs:
+        yield FraudProofLogged(state.log_index, proof, get_public_key(state, proof.party_index))
 
 
 def _collect_signatures(

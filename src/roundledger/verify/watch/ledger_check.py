@@ -15,6 +15,7 @@ from roundledger.protocol.contributions import Header, build_contribution_tree
 from roundledger.protocol.encoding import MEBIBYTE
 from roundledger.protocol.entries import RecordVerdict
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.games import RecordGame
 from roundledger.protocol.history import FinalRound
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.recipe import Recipe
@@ -81,10 +82,12 @@ class LedgerCheck:
         with label_errors(f"ledger entry {state.log_index}"):
             if item.outcome.command:
                 verify_command_signatures(self._run, state, item.outcome.command)
-            if program and isinstance(command := item.effective_command, RecordVerdict):
-                for proof in command.verdict.fraud_proofs:
-                    key = get_public_key(state, proof.party_index)
-                    verify_fraud_proof(state.run_id, program, proof, key, state.amendments.training)
+            match item.effective_command:
+                case RecordVerdict(evidence) | RecordGame(evidence) if program:
+                    for proof in evidence.fraud_proofs:
+                        key = get_public_key(state, proof.party_index)
+                        training = state.amendments.training
+                        verify_fraud_proof(state.run_id, program, proof, key, training)
         if not (final_round := item.outcome.final_round):
             return item, None
         return item, FinalizedRound(

@@ -84,7 +84,7 @@ function describeRollback(logIndex, incidents, policy) {
 
 const joinContents = (items, separator) => items.map((item, index) => [index > 0 && separator, item]);
 
-/** Only a fraud proof names an operation. */
+/** Only a game names an operation. */
 function describeOperation({ offence, operation_name: name }) {
   if (name || ["equivocation", "related_run"].includes(offence)) return createCode(name);
   return createNote("none: the referee re-executed the slot");
@@ -211,6 +211,35 @@ function createOperationSection(operation, exchangeCount) {
   );
 }
 
+const GAME_OUTCOME_TEXTS = {
+  exposes_data: "A claim is false. Its proof would hold training data, so the ledger omits it.",
+  oversized_witness: "The operation's inputs are too large for a proof.",
+  silence: "A party did not answer. After the verdict, that is no offence.",
+  invalid_answer: "An answer was invalid.",
+  replaced_data: "No game is played about a slot that reads a replacement of excluded data.",
+  unconfirmed: "The referee confirmed no proof against a convicted party.",
+};
+
+/** Describe a game that has continued after the verdict, unless it gave a proof. */
+function createGameSection({ game, is_game_open: isOpen }) {
+  if (isOpen) return createSection("Bisection", {}, createNote("It continues, and holds no round."));
+  if (!game || game.outcome === "proved") return null;
+  const [start, stop] = game.operation_range ?? [];
+  const parties = (game.party_indexes ?? []).map((index) => createParticipantLink(index));
+  return createSection(
+    "Bisection",
+    {},
+    createNote(GAME_OUTCOME_TEXTS[game.outcome]),
+    createDetails({
+      Party: parties.length > 0 ? joinContents(parties, ", ") : NO_VALUE,
+      "Last question": game.question ?? NO_VALUE,
+      "Step index": game.step_index ?? NO_VALUE,
+      "Operation indexes": game.operation_range ? `${start} to ${stop - 1}` : NO_VALUE,
+      Operation: game.operation_name ? createCode(game.operation_name) : NO_VALUE,
+    }),
+  );
+}
+
 /** Return the class and the text of the verdict on the header's executor. */
 function judgeExecutor({ header, reexecution, ...evidence }) {
   const isExecutor = (operation) => operation.party_index === header.executor_index;
@@ -306,6 +335,7 @@ export async function renderEvidence({ read, manifest, number }) {
     createVerdictSection(evidence, rollbackText),
     createOffenderSection(evidence, number, incidents, manifest.policy),
     evidence.false_operations.map((operation) => createOperationSection(operation, exchangeCount)),
+    createGameSection(evidence),
     createSection(
       "Disputed header",
       {},

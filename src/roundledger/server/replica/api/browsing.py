@@ -2,9 +2,12 @@
 
 from itertools import islice
 
+from msgspec.structs import replace
+
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.audits.pardons import list_pardons
 from roundledger.ledger.audits.standing import is_still_verified, is_verified
+from roundledger.ledger.games import list_open_games
 from roundledger.ledger.state import Contribution, LedgerState
 from roundledger.ledger.table.views import get_contribution
 from roundledger.ledger.takedowns import list_requested_rechecks
@@ -23,6 +26,7 @@ from roundledger.protocol.entries import (
     RecordVerdict,
 )
 from roundledger.protocol.evidence import FraudProof
+from roundledger.protocol.games import RecordGame
 from roundledger.protocol.history import FinalContribution
 from roundledger.protocol.identifiers import ParticipantIndex, RoundNumber
 from roundledger.protocol.replies import NotFoundError
@@ -202,8 +206,12 @@ class BrowsingService:
         incident_lists = convictions, state.rollbacks, state.advisories, state.variations
         if all(item.log_index != log_index for items in incident_lists for item in items):
             raise NotFoundError(f"no conviction has log_index={log_index}")
-        evidence = await self._evidence.get_value(log_index, lambda: self._load_evidence(log_index))
-        return browsing.EvidenceReply(position, evidence)
+        is_game_open = any(game.verdict_index == log_index for game in list_open_games(state))
+        game_index = state.game_indexes.get(log_index)
+        evidence = await self._evidence.get_value(
+            game_index or log_index, lambda: self._load_evidence(game_index or log_index)
+        )
+        return browsing.EvidenceReply(position, replace(evidence, is_game_open=is_game_open))
 
     async def _load_final_round(self, round_number: int) -> FinalPages:
         async def load_pages() -> FinalPages:
@@ -215,6 +223,15 @@ class BrowsingService:
     async def _load_evidence(self, log_index: int) -> EvidenceSummary:
         encoded_entry, *_ = await self._log.read_entries(log_index, max_bytes=1)
         command = decode(encoded_entry, Entry).command
+        if isinstance(command, RecordGame):
+            result = command.result
+            return replace(
+                await self._load_evidence(result.verdict_index),
+                false_operations=tuple(map(_summarize_fraud_proof, result.fraud_proofs)),
+                exchange_count=result.summary.exchange_count,
+                game=result.summary,
+                game_index=log_index,
+            )
         if isinstance(command, RecordVariation):
             return EvidenceSummary(command.header.body, is_varying=True)
         if isinstance(command, RecordEquivocation):

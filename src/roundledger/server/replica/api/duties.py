@@ -162,7 +162,9 @@ class DutyService:
             assignment=assignment,
             open_slots=open_slots,
             audits=self._list_audit_tasks(index),
-            disputes=duties.list_dispute_tasks(state, index) if state.disputes else (),
+            disputes=duties.list_dispute_tasks(state, index)
+            if state.disputes or state.open_games
+            else (),
             credited_round_count=state.participants[index].credited_round_count,
             final_round=state.final_round,
             is_revoked=index in state.revocations,

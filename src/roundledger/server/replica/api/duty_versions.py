@@ -14,6 +14,7 @@ from roundledger.ledger.state import LedgerState, Round
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol import entries
 from roundledger.protocol.contributions import Header
+from roundledger.protocol.games import OpenLateGame, RecordGame
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
@@ -85,6 +86,8 @@ class DutyVersions:
                 | entries.RecordEquivocation()
                 | entries.RecordVariation()
                 | entries.PresumeFakes()
+                | OpenLateGame()
+                | RecordGame()
             ):
                 previous_parties = self._dispute_parties
                 self._dispute_parties = self._list_dispute_parties()
@@ -136,8 +139,5 @@ class DutyVersions:
         return {round_.round_number for round_ in self._state.open_rounds}
 
     def _list_dispute_parties(self) -> list[ParticipantIndex]:
-        return [
-            index
-            for dispute in self._state.disputes
-            for index in (dispute.header.executor_index, dispute.challenge.body.challenger_index)
-        ]
+        disputes = *self._state.disputes, *(game.dispute for game in self._state.open_games)
+        return [index for dispute in disputes for index in dispute.party_indexes]

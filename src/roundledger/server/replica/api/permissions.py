@@ -1,6 +1,6 @@
 """Which node may add what to the ledger. Every other command comes from a replica."""
 
-from roundledger.protocol import draws, entries
+from roundledger.protocol import draws, entries, games
 from roundledger.protocol.api.nodes import AggregatorReport
 from roundledger.protocol.encoding import Record
 from roundledger.protocol.replies import InvalidRequestError
@@ -12,6 +12,7 @@ PROPOSER_ROLES: dict[type[Record], tuple[NodeRole, ...]] = {
     entries.RecordUntriedEquivocation: (NodeRole.AGGREGATOR, NodeRole.REFEREE),
     entries.SuspectEquivocation: (NodeRole.AGGREGATOR,),
     entries.RecordVerdict: (NodeRole.REFEREE,),
+    games.RecordGame: (NodeRole.REFEREE,),
     entries.RecordVariation: (NodeRole.REFEREE,),
     entries.PresumeFakes: (NodeRole.REFEREE,),
     draws.RequestRechecks: (NodeRole.REFEREE,),

@@ -12,9 +12,10 @@ from functools import partial
 from roundledger.ledger import disputes, invites
 from roundledger.ledger.audits.rechecks import can_request_recheck
 from roundledger.ledger.certification import build_final_slot
+from roundledger.ledger.games import find_unchallenged_fake
 from roundledger.ledger.order_effects import needs_entry
 from roundledger.ledger.state import ChallengeLimitError, RejectedCommandError
-from roundledger.ledger.takedowns import check_pending_rechecks
+from roundledger.ledger.takedowns import check_pending_rechecks, has_current_exclusions
 from roundledger.protocol import entries
 from roundledger.protocol.api import participation
 from roundledger.protocol.api.common import Reply
@@ -27,6 +28,7 @@ from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.entries import Command
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.evidence import Verdict
+from roundledger.protocol.games import OpenLateGame
 from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.order_authorization import normalize_order, verify_authorization
@@ -179,6 +181,8 @@ class WriteService:
 
         async def build_command() -> Command | None:
             await self.verify_signatures(entries.OpenDispute(challenge, None))
+            if self._can_open_late_game(challenge.body):
+                return OpenLateGame(challenge)
             final_slot = None
             try:
                 final_slot = await self.load_final_slot(header)
@@ -295,6 +299,11 @@ class WriteService:
         digests = {item.exclusions_digest for item in held if item.body == challenged.body}
         if digests and challenged.exclusions_digest not in digests:
             raise RejectedCommandError("the ledger holds the header under other exclusions")
+
+    def _can_open_late_game(self, challenge: Challenge) -> bool:
+        state = self._state
+        is_awaited = not state.is_retired and find_unchallenged_fake(state, challenge) is not None
+        return is_awaited and has_current_exclusions(state, challenge.header)
 
     def _is_open_or_settled(self, challenge: Challenge, is_in_final_round: bool) -> bool:
         state, header = self._state, challenge.header.body
