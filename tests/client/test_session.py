@@ -23,6 +23,7 @@ from roundledger.protocol.replies import (
     NotFoundError,
     Position,
     QueuedError,
+    RoundClosedError,
     UnavailableError,
 )
 from roundledger.protocol.rpc import progress_listener
@@ -115,6 +116,18 @@ def test_silent_node_is_avoided_although_each_call_is_cancelled_before_its_hedge
             loop.run_until_complete(asyncio.wait_for(call, timeout_seconds))
     read_status(loop, session)
     assert transport.called_names == ["a", "a", "a", "b"]
+
+
+@pytest.mark.parametrize(("latency_ms", "expected"), [(1, "a"), (900, "b")])
+def test_node_that_holds_an_upload_until_the_seal_is_avoided(
+    loop, transport, session, latency_ms, expected
+):
+    transport.latencies_ms["a"] = latency_ms
+    transport.errors = dict.fromkeys(NAMES, RoundClosedError("sealed"))
+    for _ in range(2):
+        with pytest.raises(RoundClosedError):
+            loop.run_until_complete(session.call(NAMES, UPLOAD_STRIPE, Read(), hedge_ms=1000))
+    assert transport.called_names == ["a", expected]
 
 
 def test_silent_node_is_avoided_although_congestion_delays_the_hedge_beyond_each_download(

@@ -27,7 +27,7 @@ from roundledger.client.calls.retry_policy import Reaction, RetryPolicy, get_ret
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.network.node_health import NodeHealth
 from roundledger.protocol.groups import GroupIndexes
-from roundledger.protocol.replies import Position, RequestError, UnavailableError
+from roundledger.protocol.replies import Position, RequestError, RoundClosedError, UnavailableError
 from roundledger.protocol.rpc import (
     Endpoint,
     ReplyT,
@@ -364,6 +364,8 @@ class _Call(Generic[RequestT, ReplyT]):
             session.not_found_counts[self._endpoint.name] += 1
         elif reaction is Reaction.RAISE and isinstance(error, RequestError):
             session.observe_position(error.position)
+        if isinstance(error, RoundClosedError):  # The seal has cancelled the upload.
+            self._schedule.record_cancellation(now_ms, session.min_hedge_ms)
         self._schedule.add_nodes(self._list_names(), now_ms)
         try:
             self._schedule.record_failure(node_name, error, now_ms)
