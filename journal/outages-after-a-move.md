@@ -7,6 +7,6 @@
 **Cause.** A fault's record has no log index, so the checker counted it only if it was an outage under every placement of the run.
 
 **Fix.** The calls bound the states of a fault: from the highest index that a client saw before its start, to the first acceptance of an upload that began after its end.
-A fault during which a group changes its members still counts only if it is an outage under both placements.
+[A later change](unchecked-exemptions.md) also judges the faults that span a move.
 
 **Test.** `tests/harness/test_checker_outages.py`. Its three outages passed unnoticed before.

@@ -2,6 +2,10 @@
 
 import pytest
 
+from roundledger.harness.checker.duties import DutyChecker
+from roundledger.harness.checker.violations import ViolationError
+from roundledger.ledger.audits import final_audits
+from roundledger.ledger.audits.duties import group_audit_tasks
 from roundledger.ledger.audits.presumed_passes import RETAINED_ROUND_COUNT
 from roundledger.ledger.certification import build_final_slot
 from roundledger.protocol import entries
@@ -20,6 +24,7 @@ from tests.audits.test_presumptions import (
     run_incident,
 )
 from tests.audits.test_trials import OTHERS
+from tests.harness.test_checker_rules import build_timeline
 from tests.ledger.script import SIGNATURE, compute_result
 from tests.oracle.test_transition import compare_transitions
 
@@ -93,6 +98,39 @@ def test_checker_demands_the_conviction_of_the_first_passer(monkeypatch):
     verdict = Verdict(fake.header, (), compute_result(fake.header.body.slot))
     fake.script.apply(entries.RecordVerdict(verdict, fake.slot))
     assert f"did not convict participant {passer}" in list_violations(fake.script, fake.header.body)
+
+
+def test_checker_demands_the_drawn_auditor_of_a_task():
+    fake = FinalFake()
+    script, index = fake.script, fake.draw_auditor()
+    [task] = (item for item in group_audit_tasks(script.state)[index] if item.header == fake.header)
+    other_index = min(set(script.auditors) - {index, *fake.slot.auditor_indexes})
+    drawn_index = script.state.log_index
+    fake.pass_audit(index)
+    checker = DutyChecker(build_timeline(script))
+    checker._check_audit_task(index, task, drawn_index)
+    for auditor_index, log_index in (other_index, drawn_index), (index, script.state.log_index):
+        with pytest.raises(ViolationError, match="is not drawn"):
+            checker._check_audit_task(auditor_index, task, log_index)
+
+
+def test_checker_refuses_the_draw_of_an_earlier_passer(monkeypatch):
+    fake = FinalFake()
+    monkeypatch.setattr(final_audits, "_draw_auditor", lambda *_: fake.slot.auditor_indexes[0])
+    fake.draw_auditor()
+    assert "has executed or passed that slot" in list_violations(fake.script, None)
+
+
+def test_checker_refuses_the_pass_of_a_key_that_was_not_drawn(monkeypatch):
+    def find_any_audit(state, audit_pass):
+        return state.audits.final_audits.get(audit_pass.header_digest)
+
+    monkeypatch.setattr(final_audits, "find_final_audit", find_any_audit)
+    monkeypatch.setattr("roundledger.harness.decisions.find_final_audit", find_any_audit)
+    fake = FinalFake()
+    excluded = {fake.draw_auditor(), *fake.slot.auditor_indexes}
+    fake.pass_audit(min(set(fake.script.auditors) - excluded))
+    assert "was not drawn for its final audit" in list_violations(fake.script, None)
 
 
 def test_pass_of_a_key_that_is_convicted_meanwhile_does_not_count():

@@ -1,5 +1,7 @@
 """What a presumption leaves to the referee, and that the history checker notices a wrong one."""
 
+import math
+
 import pytest
 
 from roundledger.harness.checker.inputs import GroundTruth
@@ -51,11 +53,10 @@ def finish_rounds(script):
     script.settle_rounds()
 
 
-def list_violations(script, fake_header):
+def list_violations(script, fake_header, execution_ms=math.inf):
     run, log = script.keyed_run.run, ViolationLog()
-    interpreter = LedgerInterpreter(
-        Timeline(run), GroundTruth(set(), {fake_header}.__contains__), log
-    )
+    truth = GroundTruth(set(), {fake_header}.__contains__, lambda: execution_ms)
+    interpreter = LedgerInterpreter(Timeline(run), truth, log)
     for entry, decision in derive_decisions(run, script.encoded_entries):
         interpreter.apply_entry(entry, decision)
     return "\n".join(map(str, log.violations))
@@ -163,3 +164,30 @@ def test_checker_notices_a_presumption_that_taints_nothing(monkeypatch):
     finish_rounds(script)
     assert script.state.final_round == 2
     assert "is not the committed seal of the oldest round" in list_violations(script, fake_header)
+
+
+@pytest.mark.parametrize(
+    ("is_game_won", "execution_rounds", "phrase"),
+    [
+        (False, 0.5, "queue took at most 1000 ms"),
+        (False, 0.6, ""),
+        (True, 0.04, "takes only 40 ms"),
+        (True, 0.05, ""),
+    ],
+)
+def test_checker_demands_a_busy_referee_or_a_lost_game(is_game_won, execution_rounds, phrase):
+    script, _ = run_incident(is_game_won)
+    presume_fakes(script)
+    messages = list_violations(script, None, execution_rounds * script.state.policy.round_ms)
+    assert phrase in messages and bool(messages) == bool(phrase)
+
+
+def test_lost_game_does_not_excuse_the_recomputation_of_earlier_rounds():
+    script = create_script()
+    script.run_rounds()
+    script.run_rounds(fakes=[FAULTY])
+    header = script.get_header(2, FAULTY)
+    script.apply(script.build_challenge(1, header))
+    script.apply(script.build_proved_verdict(header))
+    presume_fakes(script)
+    assert "no lost game requires" in list_violations(script, None, 100)

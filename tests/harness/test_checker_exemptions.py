@@ -11,7 +11,7 @@ from roundledger.protocol import entries
 from roundledger.protocol.api.stripes import GET_UPDATES, UpdatesRead
 from roundledger.protocol.manifest import MILLION
 from roundledger.protocol.orders import Pardon
-from tests.audits.script import AuditScript
+from tests.audits.script import FIRST_AUDITOR, AuditScript
 from tests.audits.test_revision import build_final_slot, reexecute_final_header
 from tests.harness.test_checker_rules import build_timeline, list_violations
 
@@ -120,3 +120,49 @@ def test_only_the_commit_that_a_seal_index_names_must_be_served():
         checker.check_not_found(GET_UPDATES.name, request, log_index)
     other = UpdatesRead(0, 1, request.digest, commit.seal_index - 1)
     checker.check_not_found(GET_UPDATES.name, other, log_index)
+
+
+@pytest.mark.parametrize("is_convicted_later", [False, True])
+def test_only_a_conviction_after_its_challenge_ends_the_check_of_a_winner(is_convicted_later):
+    """The pardon of such a conviction covers the challenge, so no check could convict again."""
+    script, winner = AuditScript(3, 3), FIRST_AUDITOR
+
+    def convict_and_pardon_winner():
+        script.convict_participant(winner)
+        script.apply_order(Pardon((winner,)))
+
+    if not is_convicted_later:
+        convict_and_pardon_winner()
+    script.run_rounds(fakes=[0])
+    header = script.get_header(1, 0)
+    script.apply(script.build_challenge(winner, header))
+    script.apply(script.build_proved_verdict(header))
+    script.close_round()
+    if is_convicted_later:
+        convict_and_pardon_winner()
+    script.append(entries.Finalize(script.state.rounds[1].seal_index))
+    messages = " ".join(item.message for item in list_violations(script))
+    assert ("no second auditor checked" in messages) != is_convicted_later
+    # The struck header needs the referee in either case.
+    assert "no referee checked the struck slot" in messages
+
+
+def test_round_keeps_its_updates_if_a_later_one_rests_on_a_commit_that_lacks_some():
+    script = AuditScript(3, 3)
+    script.run_rounds()
+    script.run_rounds(hosts=[1, 2])
+    script.convict_participant(0)
+    for check in list_struck_checks(script.state):
+        script.reexecute_header(check.header)
+    while round_ := script.state.current_round:
+        script.apply(entries.Seal(round_.open_index))
+        script.apply(script.build_commit())
+    script.settle_rounds()
+    timeline, log_index = build_timeline(script), script.state.log_index
+    abandoned, final = timeline.attempts[1]
+    checker = DownloadChecker(timeline, 1, archive_sums=True)
+    request = UpdatesRead(0, 1, final.commit.results[0].aggregate)
+    checker.check_not_found(GET_UPDATES.name, request, log_index)
+    del abandoned.slots[1]
+    with pytest.raises(ViolationError, match="not_found"):
+        checker.check_not_found(GET_UPDATES.name, request, log_index)

@@ -155,6 +155,15 @@ def answer_in_progress(history, endpoint_name, *delays_seconds, **request_fields
         history.calls.append(replace(call, start_seconds=seconds, end_seconds=seconds + 5))
 
 
+def answer_queued(history, endpoint_name, duration_seconds, served_second=None):
+    call = history.find_call(endpoint_name)
+    error = ErrorReply("queued", "doctored", retry_after_ms=1000)
+    for second in range(1, duration_seconds + 2):
+        times = dict.fromkeys(("start_seconds", "end_seconds"), call.end_seconds + second)
+        answer = {} if second == served_second else {"reply": None, "error": error}
+        history.calls.append(replace(call, **times, **answer))
+
+
 add_reply = DoctoredHistory.add_reply
 CASES = {
     Check.OWNER_ORDER: [
@@ -177,6 +186,8 @@ CASES = {
     ],
     Check.BEACON_DRAWS: [("no second auditor", replace_withdrawal, orders.Probation(1, 2))],
     Check.ERROR_MEANING: [
+        ("queued for 61 s", answer_queued, "get_weights", 61),
+        ("queued for 61 s", answer_queued, "upload_stripe", 61),
         ("no download of weights", answer_in_progress, "get_delta", 0),
         (
             "weights of no commit",
@@ -195,4 +206,10 @@ def test_check_fires_on_each_doctored_history(source, tmp_path, check):
 def test_a_rebuild_may_take_ten_minutes(source, tmp_path):
     history = DoctoredHistory(source, tmp_path / "history")
     answer_in_progress(history, stripes.GET_WEIGHTS.name, 0, 300, 600)
+    assert history.list_violations() == []
+
+
+def test_a_queue_may_last_while_it_serves_transfers(source, tmp_path):
+    history = DoctoredHistory(source, tmp_path / "history")
+    answer_queued(history, stripes.GET_WEIGHTS.name, 120, served_second=61)
     assert history.list_violations() == []

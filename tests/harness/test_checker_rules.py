@@ -26,7 +26,7 @@ FIRST_AUDITOR, SECOND_AUDITOR, THIRD_AUDITOR = AUDITORS
 SUBSTITUTE = 1
 
 
-def list_violations(script):
+def list_violations(script, **decision_fields):
     """Return what the checker reports if the last entry took effect, whether or not it did."""
     run, log = script.keyed_run.run, ViolationLog()
     *ledger, (last_entry, last_decision) = derive_decisions(run, script.encoded_entries)
@@ -34,7 +34,9 @@ def list_violations(script):
     for encoded_entry, decision in ledger:
         interpreter.apply_entry(encoded_entry, decision)
     assert log.violations == []
-    interpreter.apply_entry(last_entry, last_decision._replace(is_rejected=False))
+    interpreter.apply_entry(
+        last_entry, last_decision._replace(is_rejected=False, **decision_fields)
+    )
     return log.violations
 
 

@@ -2,10 +2,13 @@
 
 import pytest
 
-from roundledger.protocol import orders
+from roundledger.protocol import entries, orders
+from roundledger.protocol.contributions import Slot
 from roundledger.protocol.probation import InheritedProbation, InheritProbation
 from tests.audits.test_presumptions import list_violations
-from tests.ledger.test_related_runs import RunScript
+from tests.harness.test_checker_rules import list_violations as list_last_violations
+from tests.ledger.test_related_runs import AUDITOR, RunScript
+from tests.support.related_runs import build_verdict, sign_report
 
 FAULTY = 2
 
@@ -58,3 +61,22 @@ def test_that_report_bans_a_key_with_a_fault_in_this_run_too():
     assert await_probation(successor)
     successor.apply(early_report)
     assert not await_probation(successor) and FAULTY in successor.state.convictions
+
+
+@pytest.mark.parametrize("is_pardoned", [False, True])
+def test_disproved_pass_excuses_a_key_only_from_a_pardoned_verdict(is_pardoned):
+    """The checker reports the opposite decision of a ledger, in either direction."""
+    parent = RunScript()
+    parent.finalize_round()
+    successor = parent.hand_over()
+    successor.run_rounds(fakes=[0])
+    successor.answer_audits()
+    successor.reexecute_header(successor.get_header(1, 0))
+    successor.apply_order(orders.Pardon((AUDITOR,)))
+    flags = {"is_on_probation": True, "is_pardoned": is_pardoned}
+    verdict = build_verdict(parent.keyed_run, Slot(1, bytes(32), AUDITOR), **flags)
+    successor.apply(entries.RecordReport(sign_report(parent.keyed_run, verdicts=(verdict,))))
+    assert (AUDITOR in successor.state.convictions) != is_pardoned
+    assert not list_violations(successor, None)
+    [violation] = list_last_violations(successor, offenders=frozenset([AUDITOR] * is_pardoned))
+    assert f"participant {AUDITOR}" in violation.message

@@ -10,6 +10,7 @@ from roundledger.protocol.rpc import NodeRole
 from roundledger.server.ledger_identity.markers import write_floor
 from roundledger.server.node_table import write_node_set
 from tests.simulation.checkers import require_condition
+from tests.simulation.loop import DEFAULT_THREAD_DELAY_MS
 from tests.simulation.restores import move_run
 from tests.support.nodes import build_addition, build_removal
 
@@ -119,6 +120,22 @@ async def change_replicas(injector):
             for _ in range(injector.random.randint(1, 3)):
                 if len(simulation.monitor.state.nodes.voter_changes) < MAX_CHANGE_COUNT:
                     await _change_one_replica(injector)
+
+
+async def add_replica_on_slow_disks(injector, *, slows_learner):
+    """Add a fourth replica while its own disk is slow, or else those of the voters."""
+    simulation = injector.simulation
+    if len(simulation.replica_names) > 3 or not simulation.monitor.state.rules.changes_nodes:
+        return
+    name = await add_node(simulation, NodeRole.REPLICA)
+    names = [name] if slows_learner else simulation.voter_names
+    processes = [simulation.processes[item] for item in names]
+    for process in processes:
+        process.thread_delay_ms = (0, 200)
+    await _repeat_command(_build_changer(simulation).promote_replica, name)
+    injector.durability.replica_groups[:] = [list(simulation.voter_names)]
+    for process in processes:
+        process.thread_delay_ms = DEFAULT_THREAD_DELAY_MS
 
 
 async def finish_node_changes(simulation):

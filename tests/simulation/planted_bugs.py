@@ -4,6 +4,7 @@ import asyncio
 import copy
 import time
 from collections.abc import Callable
+from contextlib import ExitStack, contextmanager
 from typing import NamedTuple
 from unittest.mock import patch
 
@@ -25,25 +26,34 @@ class PlantedBug(NamedTuple):
     target: str
     # Called with the original function, then with that function's arguments.
     wrapper: Callable
+    # The targets of earlier checks that would hide the bug. They return None instead.
+    disabled_checks: tuple
 
 
 PLANTED_BUGS = {}
 
 
-def register_bug(promise, target):
+def register_bug(promise, target, *disabled_checks):
     def add_wrapper(wrapper):
-        PLANTED_BUGS[wrapper.__name__] = PlantedBug(promise, target, wrapper)
+        PLANTED_BUGS[wrapper.__name__] = PlantedBug(promise, target, wrapper, disabled_checks)
         return wrapper
 
     return add_wrapper
 
 
+@contextmanager
 def plant_bug(name):
-    """Return a context manager within which the bug exists."""
-    _, target, wrapper = PLANTED_BUGS[name]
-    return replace_attribute(
-        target, lambda original: lambda *values, **options: wrapper(original, *values, **options)
-    )
+    """The bug exists within this context."""
+    _, target, wrapper, disabled_checks = PLANTED_BUGS[name]
+
+    def wrap_function(original):
+        return lambda *values, **options: wrapper(original, *values, **options)
+
+    with ExitStack() as stack:
+        stack.enter_context(replace_attribute(target, wrap_function))
+        for check in disabled_checks:
+            stack.enter_context(replace_attribute(check, lambda _: lambda *_: None))
+        yield
 
 
 def _replace_policy(state, **fields):
@@ -234,3 +244,23 @@ def release_a_copy_before_it_is_replaced(measure_move, member):
         member.store.ledger.state.final_round
     )
     return replace(progress, missing_round_count=0, missing_part="") if is_final else progress
+
+
+@register_bug(
+    "voters",
+    "consensus.leadership:Leadership.change_voters",
+    "protocol.api.servers:ReplicaReports._explain_unready_voters",
+)
+def promote_a_learner_before_it_has_the_ledger(change_voters, leadership, own):
+    for progress in leadership.progress.values():
+        progress.admission_index = 0
+    change_voters(leadership, own)
+
+
+@register_bug("P1", "consensus.leadership:Leadership._compute_quorum_value")
+def count_a_learner_in_the_quorum(compute_quorum_value, leadership, own, own_value, values):
+    quorum_value = compute_quorum_value(leadership, own, own_value, values)
+    membership = leadership._log.membership
+    if leadership.progress.keys() <= membership.latest.keys():
+        return quorum_value
+    return sorted([own_value, *values])[-membership.majority]

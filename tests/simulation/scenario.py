@@ -109,7 +109,9 @@ class Scenario:
             simulation.monitor.faulty_name = None
             await read_every_copy(simulation)
             simulation.monitor.counts["read_of_every_copy"] += 1
-        if random.random() < 0.2:
+        # Only a replay shows that the sums and the struck updates give the abandoned commits.
+        has_rollbacks = simulation.monitor.state.rollbacks
+        if random.random() < 0.2 or (simulation.aggregator_settings.archive_sums and has_rollbacks):
             await replay_offline(simulation)
             simulation.monitor.counts["offline_replay"] += 1
 

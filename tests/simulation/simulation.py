@@ -28,7 +28,7 @@ from tests.simulation.adversaries import PaceDevice
 from tests.simulation.archive import SimulatedArchive
 from tests.simulation.checkers import ViolationError, require_condition
 from tests.simulation.checkers.backups import watch_backups
-from tests.simulation.checkers.final_audits import check_final_audits
+from tests.simulation.checkers.final_audits import check_final_audits, check_presumed_passes
 from tests.simulation.checkers.monitor import Monitor, is_memory_exhausted
 from tests.simulation.cluster import SimulatedCluster, format_participant_name
 from tests.simulation.configuration import FLEET_LIMITS, REDUCED_LIMITS
@@ -299,6 +299,7 @@ class Simulation(SimulatedCluster):
             "the start of every due probation",
         )
         await check_final_audits(self)
+        await check_presumed_passes(self)
         await self.wait_for_repair()
 
     async def wait_for_repair(self):

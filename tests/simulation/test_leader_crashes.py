@@ -8,6 +8,7 @@ from typing import NamedTuple
 import pytest
 from msgspec.structs import replace
 
+from roundledger.consensus.log import Log, StoredState, Write
 from roundledger.harness.behaviors import Equivocate
 from roundledger.harness.scripted import ParticipantSpec
 from roundledger.protocol.api.stripes import UPLOAD_STRIPE
@@ -143,11 +144,23 @@ class CrashRun:
             )
 
 
+def begin_single_write(log, begin_write=Log.begin_write):
+    """Write one entry at a time, so that a crash can fall between any two."""
+    if (write := begin_write(log)) and len(write.entries) > 1:
+        last_index = log.durable_index + 1
+        state = StoredState(log.hard_state, log.outline.get_prefix(last_index), last_index)
+        write = log._write = Write(state, write.entries[:1])
+        log._writing_index, log._has_changes = last_index, True
+    return write
+
+
 @pytest.mark.long
-@pytest.mark.parametrize("replica_count", [3, 5])
+@pytest.mark.parametrize(("replica_count", "has_group_commit"), [(3, True), (5, True), (3, False)])
 @pytest.mark.parametrize("operation_name", OPERATIONS)
-def test_leader_crash_at_every_write(operation_name, replica_count):
+def test_leader_crash_at_every_write(operation_name, replica_count, has_group_commit, monkeypatch):
     operation = OPERATIONS[operation_name]
+    if not has_group_commit:
+        monkeypatch.setattr(Log, "begin_write", begin_single_write)
 
     def check_run(run):
         simulation, counts = run.simulation, run.simulation.monitor.counts
@@ -164,6 +177,7 @@ def test_leader_crash_at_every_write(operation_name, replica_count):
     crash_count = sum(run.check_branches(check_run))
     assert crash_count == len(run.log_indexes) >= 2
     if operation.conviction_conditions:
-        # Each round has an acceptance, a seal and a commit. The first two can share one write.
+        # Each round has an acceptance, a seal and a commit, each with an append and a sync. With
+        # group commit, the first two can share one write.
         assert run.log_indexes[-1] - run.log_indexes[0] >= 3 * HISTORY_BOUND
-        assert crash_count >= 4 * HISTORY_BOUND
+        assert crash_count >= (4 if has_group_commit else 6) * HISTORY_BOUND

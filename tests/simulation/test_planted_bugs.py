@@ -17,6 +17,7 @@ from tests.simulation import faults
 from tests.simulation.adversaries import SendSecondUpdate
 from tests.simulation.checkers import ViolationError
 from tests.simulation.configuration import ParticipantPlan
+from tests.simulation.node_changes import add_replica_on_slow_disks
 from tests.simulation.planted_bugs import PLANTED_BUGS, plant_bug
 from tests.simulation.scenario import Scenario
 from tests.simulation.stripe_moves import move_stripes
@@ -46,6 +47,15 @@ def narrow_scenario(fault, *behaviors, is_auditor=False, **policy_fields):
     return {"faults": [fault], "adjust_configuration": adjust}
 
 
+def narrow_to_replica_addition(**options):
+    def follow_nodes(configuration):
+        configuration = adjust_configuration(configuration, ParticipantPlan())
+        return dataclasses.replace(configuration, follows_nodes=True)
+
+    fault = partial(add_replica_on_slow_disks, **options)
+    return {"faults": [fault], "adjust_configuration": follow_nodes, "rules_name": "selective"}
+
+
 ROLLBACK_SCENARIO = narrow_scenario(
     faults.slow_down_participants,
     Equivocate(first_round=4),
@@ -59,6 +69,8 @@ NARROWED_SCENARIOS = {
     "delete_updates_too_early": {"feature_name": "retention"},
     "release_a_copy_before_it_is_replaced": {"rules_name": "selective"}
     | narrow_scenario(move_stripes, window_ms=0),
+    "promote_a_learner_before_it_has_the_ledger": narrow_to_replica_addition(slows_learner=True),
+    "count_a_learner_in_the_quorum": narrow_to_replica_addition(slows_learner=False),
     "log_unchecked_entries": {
         "feature_name": "wrong_command",
         "adjust_configuration": partial(dataclasses.replace, corruption_pattern="Commit.results"),
@@ -113,3 +125,10 @@ def find_broken_promise(bug_name, seed):
 def test_planted_bug_is_caught(bug_name):
     broken_promises = (find_broken_promise(bug_name, seed) for seed in SEEDS)
     assert PLANTED_BUGS[bug_name].promise in broken_promises
+
+
+@pytest.mark.parametrize("slows_learner", [False, True])
+def test_replica_addition_passes_without_a_bug(slows_learner):
+    scenario = Scenario(0, **narrow_to_replica_addition(slows_learner=slows_learner))
+    scenario.run()
+    assert scenario.simulation.monitor.counts["voter_change"] == 1

@@ -10,6 +10,7 @@ from msgspec import structs
 from roundledger.protocol import entries
 from roundledger.protocol.api import browsing, ownership, reads, stripes
 from roundledger.protocol.api.common import Read
+from roundledger.protocol.manifest import Coverage
 from roundledger.protocol.orders import (
     AmendAuditPolicy,
     AmendTiming,
@@ -198,13 +199,31 @@ async def pardon_offender(injector):
             injector.start_processes(names)
 
 
+def _is_weaker(policy, current):
+    return (
+        policy.sample_ppm < current.sample_ppm
+        or policy.repeat_ppm < current.repeat_ppm
+        or policy.screen_count < current.screen_count
+        or policy.coverage_rounds > current.coverage_rounds
+        or current.coverage not in (Coverage.NONE, policy.coverage)
+    )
+
+
 async def amend_audit_policy(injector):
+    """Only a version 1 run refuses one, if it is weaker and some round is not final."""
+    simulation, policy = injector.simulation, draw_audit_policy(injector.random)
+    states = simulation.monitor.timeline.states
+    first_index = len(states) - 1
     injector.record_fault("amendment")
     try:
-        await injector.simulation.submit_order(AmendAuditPolicy(draw_audit_policy(injector.random)))
+        await simulation.submit_order(AmendAuditPolicy(policy))
     except InvalidRequestError as error:
-        is_version_1 = injector.simulation.run.manifest.format_version == 1
-        if not (is_version_1 and "a version 1 run would apply the weaker" in str(error)):
+        is_justified = simulation.run.manifest.format_version == 1 and any(
+            state.final.round_number < state.last_opened_round
+            and _is_weaker(policy, state.terms.audit_policy)
+            for state in states[first_index:]
+        )
+        if not (is_justified and "a version 1 run would apply the weaker" in str(error)):
             raise
 
 

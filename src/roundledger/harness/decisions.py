@@ -44,6 +44,11 @@ class DecisionReader:
             answered_passes=frozenset(self._count_answers(passes) - earlier_answers),
             upper_hosts=frozenset(upper_level.host_indexes if upper_level else ()),
             final_passes=final_passes,
+            final_auditors={
+                digest: audit.auditor_index
+                for digest, audit in state.audits.final_audits.items()
+                if audit.auditor_index is not None
+            },
         )
 
     def _count_answers(self, passes: Iterable[Signed[AuditPass]]) -> Counter[tuple[int, int]]:

@@ -16,6 +16,7 @@ class Obligation(NamedTuple):
     description: str
     data: bytes
     group_names: list
+    round_number: int = 0
 
 
 class StripeSources(list):
@@ -26,6 +27,8 @@ class StripeSources(list):
         self.terms = terms
         # The obligations that existed when the present move added its member.
         self.inherited_keys = []
+        # The last round that had opened at that time. For later ones, only members count.
+        self.last_inherited_round = 0
 
 
 def _count_members(group_names):
@@ -59,7 +62,7 @@ class DurabilityChecker:
         check_removal = partial(self._guard_check, self._check_removal, name)
         self._cluster.disks[name].after_removal = check_removal
 
-    def follow_groups(self, groups):
+    def follow_groups(self, groups, last_opened_round):
         """Call this after each entry. A source may be released only for a complete replacement."""
         for sources, terms in zip(self.stripe_groups, groups, strict=True):
             previous, sources.terms = sources.terms, terms
@@ -68,7 +71,7 @@ class DurabilityChecker:
             sources[:] = sorted(terms.sources)
             own = {key: i for key, i in self._obligations.items() if i.group_names is sources}
             if terms.members != previous.members:
-                sources.inherited_keys = list(own)
+                sources.inherited_keys, sources.last_inherited_round = list(own), last_opened_round
             if previous.sources - terms.sources:
                 for key in filter(own.__contains__, sources.inherited_keys):
                     target_obligation = own[key]._replace(group_names=[previous.target])
@@ -76,8 +79,10 @@ class DurabilityChecker:
                 for obligation in own.values():
                     self._require_majority(obligation, self._has_kept)
 
-    def add_obligation(self, key, description, data, group_names):
-        self._obligations[key] = obligation = Obligation(description, data, group_names)
+    def add_obligation(self, key, description, data, group_names, round_number=0):
+        self._obligations[key] = obligation = Obligation(
+            description, data, group_names, round_number
+        )
         self._require_majority(obligation, self._has_kept)
 
     def release_obligation(self, key):
@@ -119,7 +124,7 @@ class DurabilityChecker:
             return f"{name} is not ready"
         if not ignores_damage and any(map(disk.is_durable, self._damage_markers[name])):
             return f"{name} has a flipped bit"
-        for description, data, group_names in reversed(self._obligations.values()):
+        for description, data, group_names, _ in reversed(self._obligations.values()):
             if name in group_names and not (disk.is_durable(data) or self._is_archived(data)):
                 return f"{name} lacks {description}"
         return None
@@ -133,7 +138,12 @@ class DurabilityChecker:
         return archive is not None and archive.is_durable(data)
 
     def _require_majority(self, obligation, has_copy):
-        description, data, group_names = obligation
+        description, data, group_names, round_number = obligation
+        if (
+            isinstance(group_names, StripeSources)
+            and round_number > group_names.last_inherited_round
+        ):
+            group_names = group_names.terms.members
         holders = [name for name in group_names if has_copy(name, data)]
         has_wrong_copy = bool(self.unreliable_names.intersection(group_names).difference(holders))
         is_safe = 2 * (len(holders) + has_wrong_copy) > _count_members(group_names)

@@ -26,3 +26,18 @@ async def check_final_audits(simulation):
                     "the final fake of %s has no advisory, although its executor was convicted",
                     header.slot,
                 )
+
+
+async def check_presumed_passes(simulation):
+    """An idle referee re-executes each presumed fake that has a pass, unless its data is gone."""
+    timeline = simulation.monitor.timeline
+
+    def are_all_judged():
+        terms = timeline.states[-1].terms
+        return all(
+            item.header in timeline.judged_headers or terms.has_removed_data(item.header.slot)
+            for item in timeline.struck_contributions
+            if item.is_presumed_false and item.signers
+        )
+
+    await simulation.wait_for_ledger(are_all_judged, "the checks of presumed fakes with a pass")

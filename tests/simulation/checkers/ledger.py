@@ -29,15 +29,20 @@ class _RaisingLog(ViolationLog):
 class LedgerChecker:
     def __init__(self, run, oracle, honest_indexes):
         self.timeline = Timeline(run)
-        truth = GroundTruth(honest_indexes, oracle.is_fake)
+        truth = GroundTruth(honest_indexes, oracle.is_fake, self._get_max_execution_ms)
         self._interpreter = LedgerInterpreter(self.timeline, truth, _RaisingLog())
         self._reader = DecisionReader(run)
         self.state = self._reader.state
         self._oracle = oracle
         self._reveal_count = 0
+        # By referee name, and the longest time that one of them has measured for a lower slot.
+        self.referee_engines, self._max_execution_ms = {}, 0
 
     def apply_entry(self, encoded_entry):
         """Return the entry's command if it took effect."""
+        speeds = (speed for engine in self.referee_engines.values() for speed in engine._speeds)
+        times_ms = (1000 * speed.contribution_seconds for speed in speeds)
+        self._max_execution_ms = max(self._max_execution_ms, max(times_ms, default=0))
         outcome, decision = self._reader.apply_entry(encoded_entry)
         logger.info(
             "entry %d: %.300r %s", self.state.log_index, outcome.command, outcome.rejection or ""
@@ -62,6 +67,12 @@ class LedgerChecker:
         )
         self._reveal_count = count
         return command
+
+    def _get_max_execution_ms(self):
+        rounds = self.state.rounds.values()
+        slots = (item.header.slot for round_ in rounds for item in round_.struck.values())
+        factors = (self.state.rounds[i.round_number].get_work_factor(i.host_index) for i in slots)
+        return self._max_execution_ms * max(factors)
 
     def _compare_state(self):
         state, timeline, model = self.state, self.timeline, self.timeline.states[-1]

@@ -62,6 +62,8 @@ class Monitor:
         # An ordered set.
         self._lineage_headers = {}
         self._outage_start_seconds = None
+        # Those of every replica process so far, also of killed ones.
+        self._replicated_logs = []
         # The process that holds the one wrong value of P8. Only what others take from it is judged.
         self.faulty_name = self.wrong_value_description = self.healed_seconds = None
 
@@ -93,6 +95,8 @@ class Monitor:
         """Return the service to attach in place of `node.service`."""
         if name.startswith(NodeRole.REPLICA):
             self._watch_log(name, node.log)
+        elif name.startswith(NodeRole.REFEREE):
+            self._ledger.referee_engines[name] = node.engine
         # A referee's replies carry no ledger data.
         start_index = 0 if name.startswith(NodeRole.REFEREE) else len(self.log)
         # A replica stores only confirmed states, so a restart must heal it.
@@ -104,6 +108,7 @@ class Monitor:
 
     def _watch_log(self, name, log):
         follow_log = log.follow
+        self._replicated_logs.append(log)
 
         async def follow_checked():
             async for batch in follow_log():
@@ -150,7 +155,10 @@ class Monitor:
     def _find_committing_voters(self, encoded_entry):
         """A leader counts the voters of a later change as soon as it has appended it."""
         ordered_names = self.state.nodes.voter_names
-        if ordered_names != self.voter_names:
+        if ordered_names != self.voter_names and any(
+            list(map(NodeRole.REPLICA.format_name, log.voter_indexes)) == ordered_names
+            for log in self._replicated_logs
+        ):
             count = sum(self.durability.has_stored(name, encoded_entry) for name in ordered_names)
             if 2 * count > len(ordered_names):
                 return ordered_names
@@ -167,23 +175,34 @@ class Monitor:
         # then it is among those that have lost data, and the earlier voters keep their obligation.
         durability, added_names = self.durability, {*names}.difference(self.voter_names)
         wiped_names = list(filter(durability.has_lost_data, added_names))
+        for name in added_names.difference(wiped_names, durability.unreliable_names):
+            self._require_complete_learner(name)
         self.voter_names = names
         self.counts["voter_change"] += 1
         for index, encoded_entry in enumerate(self.log, 1):
             if encoded_entry and all(durability.has_stored(i, encoded_entry) for i in wiped_names):
                 self._require_entry(index, names)
 
+    def _require_complete_learner(self, name):
+        """It had caught up before the order of its promotion, and so after that of its addition."""
+        for index, state in enumerate(self.timeline.states[1:], 1):
+            entry = self.log[index - 1]
+            has_entry = not entry or self.durability.has_stored(name, entry)
+            require_condition(has_entry, "voters", "%s votes without entry %d", name, index)
+            if name in state.terms.nodes.members:
+                return
+
     def _update_obligations(self, command):
         """Aggregators must keep the updates of the current lineage, and every committed delta."""
-        self.durability.follow_groups(self.timeline.states[-1].terms.groups)
+        previous, latest = self.timeline.states[-2:]
+        self.durability.follow_groups(latest.terms.groups, latest.last_opened_round)
         groups = self.durability.stripe_groups
         if isinstance(command, entries.Commit):
             description = f"the delta of seal_index={command.seal_index}"
             for stripe_index, delta in enumerate(self.oracle.lineage[-1].stripe_deltas):
                 key = command.seal_index, stripe_index
-                group_names = groups[stripe_index]
-                self.durability.add_obligation(key, description, delta, group_names)
-        previous, latest = self.timeline.states[-2:]
+                group_names, number = groups[stripe_index], latest.head.round_number
+                self.durability.add_obligation(key, description, delta, group_names, number)
         if previous.epoch == latest.epoch and not isinstance(
             command, entries.Accept | entries.OpenRound
         ):
@@ -199,12 +218,15 @@ class Monitor:
                 description = f"the update of host {slot.host_index} in round {slot.round_number}"
                 for stripe_index, payload in enumerate(self.oracle.list_payloads(header)):
                     key, group_names = (header, stripe_index), groups[stripe_index]
-                    self.durability.add_obligation(key, description, payload, group_names)
+                    self.durability.add_obligation(
+                        key, description, payload, group_names, slot.round_number
+                    )
         self._lineage_headers = headers
 
     def _count_situations(self, command):
         state, counts = self.state, self.counts
         counts["dispute"] += isinstance(command, entries.OpenDispute)
+        counts["presumption"] += isinstance(command, entries.PresumeFakes)
         counts["final_round"] = state.final_round
         counts["rollback"] = state.epoch
         if isinstance(command, entries.Accept):

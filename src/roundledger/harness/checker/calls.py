@@ -9,6 +9,7 @@ from roundledger.harness.checker.ledger_time import LedgerTimeChecker
 from roundledger.harness.checker.mirror import MirrorChecker
 from roundledger.harness.checker.order_effects import OrderEffectChecker
 from roundledger.harness.checker.profiles import ProfileChecker
+from roundledger.harness.checker.queues import QueueChecker
 from roundledger.harness.checker.reads import ReadChecker
 from roundledger.harness.checker.rebuilds import RebuildChecker
 from roundledger.harness.checker.restarts import RestartChecker
@@ -59,6 +60,7 @@ class CallChecker:
         self._uploads = UploadChecker(timeline, summary.faults)
         self._orders = OrderEffectChecker(timeline)
         self._profiles = ProfileChecker(timeline)
+        self._queues = QueueChecker()
         self._rebuilds = RebuildChecker(timeline)
         self._sessions = SessionChecker()
         self._faults = summary.faults
@@ -69,6 +71,7 @@ class CallChecker:
         request, reply = call.decode_request(), call.decode_reply()
         position = getattr(reply or call.error, "position", None)
         self._times.observe_call(call, request, position)
+        self._queues.observe_call(call)
         if isinstance(request, DatasetRead) and reply:
             self._orders.observe_chunk(call, request)
         try:
@@ -93,6 +96,8 @@ class CallChecker:
         """Run the checks that need all calls, or none."""
         self._times.check_times(self._faults, report_timeout_ms, self._log)
         self._restarts.check_answers(self._times.first_seen_seconds, self._log)
+        self._queues.check_queues(self._log)
+        self._downloads.check_sums(self._log)
         self._orders.check_served_chunks(self._log)
         self._orders.check_accepted_headers(self._log)
 
@@ -152,6 +157,7 @@ class CallChecker:
                 _check_freshness(request, position)
                 if isinstance(request, ObjectRead | UpdatesRead):
                     self._downloads.check_not_found(call.endpoint_name, request, position.log_index)
+                    self._downloads.observe_not_found(call, request, position.log_index)
                 else:
                     self._reads.check_not_found(request, position.log_index)
             case replies.StaleBaseError.code | replies.RoundClosedError.code:

@@ -1,5 +1,7 @@
 """Checks the weights, deltas and updates that aggregators serve or deny."""
 
+import math
+
 from msgspec.structs import replace
 
 from roundledger.harness.checker.rounds import RoundAttempt
@@ -7,13 +9,15 @@ from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import (
     Check,
     ViolationError,
+    ViolationLog,
     require_equal,
     require_fields,
 )
-from roundledger.harness.loadtest.history import BulkBytes
+from roundledger.harness.loadtest.history import BulkBytes, Call
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.api.stripes import (
     GET_DELTA,
+    GET_SUM,
     GET_UPDATES,
     GET_WEIGHTS,
     ByteRange,
@@ -42,6 +46,10 @@ class DownloadChecker:
         self._retention_rounds = retention_rounds
         # (digest of the bytes, size of the object) of each range that was served.
         self._served_ranges: dict[RangeRead, tuple[Digest, int]] = {}
+        # Both by (node name, stripe index, round number) of a committed round: the earliest end of
+        # a call that found no updates, and the latest start of one that found no sum.
+        self._pruned_seconds: dict[tuple[str, int, int], float] = {}
+        self._no_sum_seconds: dict[tuple[str, int, int], float] = {}
 
     def check_range(
         self, endpoint_name: str, request: RangeRead, reply: ByteRange, bulk: BulkBytes
@@ -69,6 +77,31 @@ class DownloadChecker:
         ):
             message = f"not_found for an object of committed round {request.round_number}"
             raise ViolationError(Check.ERROR_MEANING, message)
+
+    def observe_not_found(
+        self, call: Call, request: ObjectRead | UpdatesRead, log_index: int
+    ) -> None:
+        attempt = self._timeline.find_attempt(request.round_number, log_index)
+        if (
+            attempt is None
+            or attempt.get_phase(log_index) != Phase.FINAL
+            or not _has_committed_object(attempt, GET_UPDATES.name, request)
+        ):
+            return
+        key = call.node_name, request.stripe_index, request.round_number
+        if call.endpoint_name == GET_UPDATES.name:
+            earliest_seconds = self._pruned_seconds.get(key, math.inf)
+            self._pruned_seconds[key] = min(call.end_seconds, earliest_seconds)
+        elif call.endpoint_name == GET_SUM.name:
+            latest_seconds = self._no_sum_seconds.get(key, -math.inf)
+            self._no_sum_seconds[key] = max(call.start_seconds, latest_seconds)
+
+    def check_sums(self, log: ViolationLog) -> None:
+        """A node may deny a final round's updates only because their sum has replaced them."""
+        for key, start_seconds in self._no_sum_seconds.items():
+            if self._pruned_seconds.get(key, math.inf) < start_seconds:
+                message = f"{key[0]} has neither the updates nor the sum of round {key[2]}"
+                log.add_violation(Check.ERROR_MEANING, message)
 
     def _may_be_pruned(self, attempt: RoundAttempt, log_index: int) -> bool:
         """An advisory or a variation holds a round, unless it was old enough before that entry."""

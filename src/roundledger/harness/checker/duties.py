@@ -120,6 +120,9 @@ class DutyChecker:
             raise ViolationError(Check.INDEPENDENT_AUDITOR, f"{subject} went to no auditor")
         if self._timeline.final_audit_indexes.get(header, NEVER) <= log_index:
             require_fields(Check.SINGLE_STATE, task, reason=AuditReason.BEST_EFFORT)
+            if self._timeline.find_final_auditor(header, log_index) != auditor_index:
+                message = f"{subject} is of final work, and auditor {auditor_index} is not drawn"
+                raise ViolationError(Check.INDEPENDENT_AUDITOR, message)
             return
         accepted = self._timeline.find_contribution(task.contribution_id)
         if accepted is None or accepted.header != header or accepted.accept_index > log_index:

@@ -1,10 +1,12 @@
 """What the model of the ledger is told besides the entries."""
 
-from collections.abc import Callable, Set
+import math
+from collections.abc import Callable, Mapping, Set
 from typing import NamedTuple
 
 from roundledger.protocol.audits import AuditPass
 from roundledger.protocol.contributions import Header
+from roundledger.protocol.digests import Digest
 
 
 class Decision(NamedTuple):
@@ -24,6 +26,8 @@ class Decision(NamedTuple):
     upper_hosts: frozenset[int] = frozenset()
     # The passes that answered the audits of a convicted key's final work.
     final_passes: frozenset[AuditPass] = frozenset()
+    # By header digest: the drawn auditor of each of those audits after the entry.
+    final_auditors: Mapping[Digest, int] = {}
 
 
 class GroundTruth(NamedTuple):
@@ -31,3 +35,5 @@ class GroundTruth(NamedTuple):
 
     honest_indexes: Set[int]
     is_fake: Callable[[Header], bool]
+    # The longest time that a referee may so far have expected an execution to take.
+    get_max_execution_ms: Callable[[], float] = lambda: math.inf

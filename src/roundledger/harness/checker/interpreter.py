@@ -8,10 +8,12 @@ from dataclasses import replace
 
 from roundledger.harness.checker.admissions import AdmissionRules
 from roundledger.harness.checker.audit_rules import AuditRules
+from roundledger.harness.checker.final_audits import FinalAuditRules
 from roundledger.harness.checker.groups import advance_move
 from roundledger.harness.checker.inputs import Decision, GroundTruth
 from roundledger.harness.checker.levels import LevelRules
 from roundledger.harness.checker.orders import apply_order
+from roundledger.harness.checker.presumptions import PresumptionRules
 from roundledger.harness.checker.probations import ProbationRules
 from roundledger.harness.checker.related_runs import RelatedRunRules
 from roundledger.harness.checker.rollbacks import RollbackRules
@@ -56,6 +58,8 @@ class LedgerInterpreter:
         self._rollbacks = RollbackRules(timeline, truth)
         self._levels = LevelRules(timeline, log)
         self._probations = ProbationRules(timeline, log)
+        self._final_audits = FinalAuditRules(timeline, log)
+        self._presumptions = PresumptionRules(timeline, truth)
         self._related = RelatedRunRules(timeline, self._probations, log)
         self._admissions = AdmissionRules(timeline.run)
         self._final_round = 0
@@ -83,8 +87,10 @@ class LedgerInterpreter:
                 self._convict_offenders(self._related.judge_convictions(decision, log_index))
             if not decision.is_rejected:
                 self._probations.apply_command(command, decision.offenders, log_index)
-                self._probations.record_final_passes(decision.final_passes, log_index)
+                self._final_audits.apply_command(command, decision, log_index)
+                self._presumptions.apply_command(command)
             self._rollbacks.roll_back(log_index, self._time_ms)
+        self._presumptions.record_queue()
         attempts = timeline.lineage[self._final_round :]
         state = State(
             epoch=len(timeline.rollbacks),
@@ -153,9 +159,10 @@ class LedgerInterpreter:
             case entries.PresumeFakes(selection):
                 if timeline.revision_2_index > log_index:
                     self._report_stale_entry(Check.HONEST_WORK_KEPT, "revision 2 does not apply")
-                self._rollbacks.presume_fakes(
-                    selection.contribution_ids, self._audits.unchecked_winners
-                )
+                ids = selection.contribution_ids
+                first_round = self._rollbacks.presume_fakes(ids, self._audits.unchecked_winners)
+                violations = self._presumptions.find_violations(ids, first_round)
+                self._report_violations("struck work was presumed false", violations)
             case AdvanceMove(move_id):
                 numbers = move_id.stripe_index, len(timeline.attempts) - 1, self._final_round
                 if groups := advance_move(self._terms.groups, *numbers):

@@ -1,8 +1,10 @@
 """Checks that ledger time never gains on the clients' clock, and stops during an outage."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator, Set
+from itertools import pairwise
 
+from roundledger.harness.checker.groups import Groups
 from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import Check, ViolationLog
 from roundledger.harness.loadtest.history import Call, FaultRecord
@@ -55,29 +57,46 @@ class LedgerTimeChecker:
         self, faults: Iterable[FaultRecord], detection_seconds: float
     ) -> list[tuple[float, float]]:
         """Return the disjoint intervals in which the leader knew a group to have no majority."""
-        outages, covered_seconds = [], 0.0
-        for fault in sorted(faults, key=lambda fault: fault.start_seconds):
-            if fault.kind in _STOPPING_KINDS and self._stops_group(fault):
-                start_seconds = max(fault.start_seconds + detection_seconds, covered_seconds)
-                covered_seconds = max(covered_seconds, fault.end_seconds or math.inf)
-                outages.append((start_seconds, covered_seconds))
+        downtimes = list(_list_downtimes(faults, detection_seconds))
+        placements = list(self._list_placements())
+        boundaries = {seconds for item in (*downtimes, *placements) for seconds in item[1:]}
+        outages = []
+        for start, end in pairwise(sorted(boundaries)):
+            down_names = {name for name, first, last in downtimes if first <= start < last}
+            possible = (groups for groups, first, last in placements if first <= start < last)
+            if down_names and all(_lacks_majority(groups, down_names) for groups in possible):
+                outages.append((start, end))
         return outages
 
-    def _stops_group(self, fault: FaultRecord) -> bool:
-        """Faults have no log index, so this must hold in every state that the calls allow."""
-        states, end_seconds = self._timeline.states, fault.end_seconds or math.inf
-        earlier = [i for i, time in self.first_seen_seconds.items() if time < fault.start_seconds]
-        later = [i for i, time in self._lower_bounds.items() if time > end_seconds]
-        first_index = min(max(earlier, default=0), len(states) - 1)
-        stop_index = max(min(later, default=len(states)), first_index + 1)
-        return all(
-            any(
-                len(set(group.members).difference(fault.target_names))
-                < compute_majority(len(group.members))
-                for group in groups
-            )
-            for groups in {state.terms.groups for state in states[first_index:stop_index]}
-        )
+    def _list_placements(self) -> Iterator[tuple[Groups, float, float]]:
+        """Yield each placement, with the times between which the calls allow it to be in force."""
+        states, start_seconds = self._timeline.states, -math.inf
+        for log_index, (previous, state) in enumerate(pairwise(states), 1):
+            if state.terms.groups != previous.terms.groups:
+                seen = (time for i, time in self.first_seen_seconds.items() if i >= log_index)
+                yield previous.terms.groups, start_seconds, min(seen, default=math.inf)
+                earlier = (time for i, time in self._lower_bounds.items() if i <= log_index)
+                start_seconds = max(earlier, default=-math.inf)
+        yield states[-1].terms.groups, start_seconds, math.inf
+
+
+def _list_downtimes(
+    faults: Iterable[FaultRecord], detection_seconds: float
+) -> Iterator[tuple[str, float, float]]:
+    """Yield (name, start, end) of each known stop. The end of any fault may restart the node."""
+    stops = [fault for fault in faults if fault.kind in _STOPPING_KINDS]
+    for fault in stops:
+        for name in fault.target_names:
+            ends = (item.end_seconds or math.inf for item in stops if name in item.target_names)
+            end_seconds = min((end for end in ends if end >= fault.start_seconds), default=0)
+            yield name, fault.start_seconds + detection_seconds, end_seconds
+
+
+def _lacks_majority(groups: Groups, down_names: Set[str]) -> bool:
+    return any(
+        len(set(group.members) - down_names) < compute_majority(len(group.members))
+        for group in groups
+    )
 
 
 def _keep_minimum(values: dict[int, float], key: int, value: float) -> None:

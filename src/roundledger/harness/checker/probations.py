@@ -1,15 +1,11 @@
-"""What may follow a conviction under revision 2: probation, and audits of the key's final work."""
+"""The probation that may follow a conviction under revision 2."""
 
-from collections.abc import Iterable, Set
-from functools import partial
+from collections.abc import Set
 
 from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import Check, ViolationLog
 from roundledger.protocol import entries
-from roundledger.protocol.audits import AuditPass
-from roundledger.protocol.contributions import Header, Slot, hash_header
-from roundledger.protocol.digests import Digest
-from roundledger.protocol.final_audits import FinalAuditBatch, RequestFinalAudits
+from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.orders import Pardon
 from roundledger.protocol.probation import InheritProbation, RequestTrial, StartProbation
 
@@ -24,8 +20,6 @@ class ProbationRules:
         # The keys that have had their one probation, or the offer of it.
         self.offered_indexes: set[int] = set()
         self.inherited_indexes: set[int] = set()
-        # By digest: those that were named for a final audit.
-        self._audited_headers: dict[Digest, Header] = {}
 
     def apply_command(self, command: entries.Command, offenders: Set[int], log_index: int) -> None:
         """Call for each entry that took effect, after its convictions."""
@@ -52,28 +46,6 @@ class ProbationRules:
                     self._timeline.probation_indexes[inherited.participant_index] = [log_index]
             case RequestTrial(trial):
                 self._check_trial(trial.header.body, log_index)
-            case RequestFinalAudits(batch):
-                self._check_final_audits(batch, log_index)
-
-    def record_final_passes(self, passes: Iterable[AuditPass], log_index: int) -> None:
-        """Under revision 3, only the second pass of two operators ends a final audit."""
-        timeline, keys = self._timeline, self._timeline.invite_keys
-        for item in passes:
-            digest, index = item.header_digest, item.auditor_index
-            header, passers = (
-                self._audited_headers[digest],
-                timeline.final_passers.pop(digest, set()),
-            )
-            if keys[index] in {keys[i] for i in (header.executor_index, *passers)}:
-                message = f"auditor {index} passed a final audit of its operator at {log_index=}"
-                self._log.add_violation(Check.INDEPENDENT_AUDITOR, message)
-            is_suspect = partial(timeline.is_suspect, header.slot.round_number, log_index)
-            if log_index < timeline.revision_3_index or any(
-                not (is_suspect(i) or timeline.is_barred(i, log_index)) for i in passers
-            ):
-                timeline.passed_final_audits.add(digest)
-            else:
-                timeline.final_passers[digest] = passers | {index}
 
     def offer_probation(self, index: int, slot: Slot, offenders: Set[int], log_index: int) -> None:
         is_revised = self._timeline.revision_2_index < log_index
@@ -111,16 +83,3 @@ class ProbationRules:
         ):
             message = f"{log_index=} tries {header.slot}, which no key on probation can fill"
             self._log.add_violation(Check.REQUIRED_AUDITS, message)
-
-    def _check_final_audits(self, batch: FinalAuditBatch, log_index: int) -> None:
-        timeline, final_round = self._timeline, self._timeline.states[-1].final.round_number
-        for header in (target.header.body for target in batch.targets):
-            slot = header.slot
-            timeline.final_audit_indexes.setdefault(header, log_index)
-            self._audited_headers[hash_header(timeline.run.run_id, header)] = header
-            attempt = timeline.find_attempt(slot.round_number, log_index)
-            is_held = attempt and attempt.find_header(slot.host_index, log_index) == header
-            is_suspect = header.executor_index in timeline.conviction_indexes
-            if not (is_held and is_suspect and slot.round_number <= final_round):
-                message = f"{log_index=} audits {slot}, which is no final work of a convicted key"
-                self._log.add_violation(Check.REQUIRED_AUDITS, message)

@@ -44,17 +44,17 @@ class RollbackRules:
         for varying in self._timeline.list_slot_headers(slot):
             self.taint_bases(varying)
 
-    def presume_fakes(
-        self, contribution_ids: Iterable[int], won_headers: Container[Header]
-    ) -> None:
+    def presume_fakes(self, contribution_ids: Iterable[int], won_headers: Container[Header]) -> int:
         """Only struck work that no referee has settled can be presumed false.
 
         One of `won_headers`, whose challenger won a game, taints and still needs its check.
+        Return the first tainted round, or `NEVER`.
         """
         for accepted in filter(None, map(self._timeline.find_contribution, contribution_ids)):
             if accepted.is_struck and not accepted.is_judged:
                 accepted.is_presumed_false = accepted.header not in won_headers
                 self._taint_influenced_bases(accepted)
+        return self._first_tainted_round
 
     def taint_bases(self, fake: Header) -> None:
         for accepted in self._timeline.list_acceptances(fake):
@@ -120,5 +120,6 @@ class RollbackRules:
     def _strike_slot(self, attempt: RoundAttempt, accepted: AcceptedHeader, log_index: int) -> None:
         if accepted.removal_index == NEVER:
             accepted.removal_index, accepted.is_struck = log_index, True
+            self._timeline.struck_contributions.append(accepted)
             if attempt.abandon_index == NEVER:
                 self._first_struck_round = min(self._first_struck_round, attempt.round_number)

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from roundledger.harness.checker.orders import RunTerms, build_initial_terms
 from roundledger.harness.checker.rounds import NEVER, AcceptedHeader, RoundAttempt
 from roundledger.protocol.api.reads import Phase
-from roundledger.protocol.contributions import Header, Slot
+from roundledger.protocol.contributions import Header, Slot, hash_header
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.history import Advisory, Rollback, Variation
 from roundledger.protocol.manifest import Run
@@ -84,6 +84,8 @@ class Timeline:
         self.variations: list[Variation] = []
         # By contribution id. A header recurs if a second rollback restores its base.
         self.contributions: list[AcceptedHeader] = []
+        # In order of their strikes.
+        self.struck_contributions: list[AcceptedHeader] = []
         self._acceptances: defaultdict[Header, list[AcceptedHeader]] = defaultdict(list)
         # The first log index of each challenge, by (header, challenger index).
         self.challenge_indexes: dict[tuple[Header, int], int] = {}
@@ -97,6 +99,8 @@ class Timeline:
         self.offered_probations: dict[int, Slot] = {}
         # The log index at which each final header was first named for another audit.
         self.final_audit_indexes: dict[Header, int] = {}
+        # By header digest: (log index, auditor index or None) of each change of its drawn auditor.
+        self.final_draws: defaultdict[Digest, list[tuple[int, int | None]]] = defaultdict(list)
         # By header digest: the keys that have passed a final audit which still needs another pass.
         self.final_passers: dict[Digest, set[int]] = {}
         # The header digests of the final audits that passes have ended.
@@ -224,6 +228,11 @@ class Timeline:
         changes = self.probations.get(participant_index, [])
         change_count = bisect_right(changes, log_index, key=lambda item: item[0])
         return changes[change_count - 1][1] if change_count else 0
+
+    def find_final_auditor(self, header: Header, log_index: int) -> int | None:
+        changes = self.final_draws.get(hash_header(self.run.run_id, header), [])
+        change_count = bisect_right(changes, log_index, key=lambda item: item[0])
+        return changes[change_count - 1][1] if change_count else None
 
     def count_credit(self, host_index: int, log_index: int) -> int:
         fake_count = sum(
