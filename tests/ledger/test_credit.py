@@ -3,12 +3,16 @@
 import pytest
 
 from roundledger.ledger.certification import build_credit_notice, build_final_slot
+from roundledger.ledger.credit_losses import list_reported_losses
 from roundledger.protocol import entries
 from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.orders import Pardon
 from roundledger.server.replica.admission.credit import build_inheritance
 from tests.audits.script import AuditScript
+from tests.audits.test_revision import reexecute_final_header
 from tests.ledger.script import compute_result
+from tests.ledger.test_related_runs import AUDITOR, RunScript
+from tests.ledger.test_sign_up import hand_over
 from tests.oracle.test_transition import compare_transitions
 
 HOST, SUBSTITUTE, CHEATER = range(3)
@@ -64,3 +68,42 @@ def test_proved_fake_costs_only_its_executor_and_its_passer(
         assert inherited[index].executed_step_count == slot_count * slot_steps
     assert inherited[passer].audited_step_count == audited_steps - slot_steps > 0
     compare_transitions(script.keyed_run.run.signed_manifest, script.encoded_entries)
+
+
+def get_credits(script):
+    keys = build_inheritance(script.state).keys
+    return {key.participant_index: key.credit for key in keys}
+
+
+def prove_final_fake(script, fake):
+    """The passer's pardon lets the script go on."""
+    reexecute_final_header(script, fake)
+    script.apply_order(Pardon((HOST, AUDITOR)))
+
+
+@pytest.mark.parametrize("is_proved_before", [False, True])
+@pytest.mark.parametrize("is_closing", [False, True])
+def test_fake_of_an_ancestor_costs_its_credit_once_in_each_successor(is_proved_before, is_closing):
+    parent = RunScript()
+    parent.apply(entries.ActivateRevision(3))
+    parent.finalize_round()
+    fake = parent.finalize_round(fakes=[HOST])
+    earned = get_credits(parent)
+    if is_proved_before:
+        prove_final_fake(parent, fake)
+    successor = hand_over(parent)
+    successor.finalize_round()
+    if not is_proved_before:
+        reexecute_final_header(parent, fake)
+    expected = get_credits(parent)
+    assert [index for index in earned if earned[index] != expected[index]] == [HOST, AUDITOR]
+
+    if is_closing:
+        successor.apply(parent.build_closing(credit_losses=list_reported_losses(parent.state)))
+    else:
+        successor.apply(report := parent.build_report(2))
+        successor.expect_rejection(report, "already holds")
+    inherited = successor.state.registry.ancestor_keys
+    assert {index: key.credit for index, key in inherited.items()} == expected
+    assert build_inheritance(successor.state).deducted_slots == (fake.body.slot,)
+    compare_transitions(successor.keyed_run.run.signed_manifest, successor.encoded_entries)

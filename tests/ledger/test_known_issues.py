@@ -1,12 +1,11 @@
 """Open bugs of credit and profiles. Each test asserts what the product lacks."""
 
 from roundledger.protocol.draws import DrawKind
-from roundledger.protocol.orders import Pardon
 from roundledger.protocol.profiles import ProfileVisibility, SetProfileVisibility
 from roundledger.server.replica.admission.credit import build_inheritance
 from tests.audits.test_revision import apply_draw, create_script, reexecute_final_header
 from tests.ledger.test_related_runs import RunScript
-from tests.ledger.test_sign_up import build_change, hand_over
+from tests.ledger.test_sign_up import build_change
 from tests.support.known_issues import check_precondition, expect_failure
 
 
@@ -33,18 +32,6 @@ def test_false_pass_that_earned_no_credit_costs_none():
     expected = get_credit(script, duplicate_index).audited_step_count
     reexecute_final_header(script, contribution.signed_header)
     assert get_credit(script, duplicate_index).audited_step_count == expected
-
-
-@expect_failure("a report changes no inherited credit")
-def test_advisory_after_a_hand_over_lowers_the_inherited_credit():
-    parent = RunScript()
-    fake = parent.finalize_round(fakes=[0])
-    successor = hand_over(parent)
-    reexecute_final_header(parent, fake)
-    successor.apply(parent.build_report())
-    check_precondition(0 in successor.state.convictions, "the successor has the verdict")
-    successor.apply_order(Pardon((0,)))
-    assert get_credit(successor, 0) == get_credit(parent, 0)
 
 
 @expect_failure("an entry holds the name instead of its salted hash")

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from roundledger.ledger.authentication import verify_command_signatures
 from roundledger.ledger.certification import list_key_replacements, list_withdrawals
+from roundledger.ledger.credit_losses import list_reported_losses
 from roundledger.ledger.related_runs.verdicts import list_verdicts
 from roundledger.protocol import entries, orders
 from roundledger.protocol.closing import ClosingReason
@@ -44,6 +45,7 @@ class RunScript(AuditScript):
         report = sign_report(
             self.keyed_run,
             advisories=tuple(self.state.advisories),
+            credit_losses=list_reported_losses(self.state),
             earlier_run_ids=tuple(item.link.run_id for item in self.state.related.ancestors[1:]),
             finalization=build_finalization(self, round_number) if round_number else None,
             is_retired=self.state.is_retired,

@@ -21,6 +21,7 @@ from roundledger.ledger.audits.presumed_passes import discard_presumed_passes, l
 from roundledger.ledger.audits.probation import exhaust_pending_probation, grant_probation
 from roundledger.ledger.audits.rechecks import complete_recheck, has_recheck
 from roundledger.ledger.audits.trials import complete_trial, find_final_trial, has_trial
+from roundledger.ledger.credit_losses import withdraw_credit
 from roundledger.ledger.games import continue_game
 from roundledger.ledger.rollback import apply_convictions
 from roundledger.ledger.state import (
@@ -40,6 +41,7 @@ from roundledger.protocol.history import Advisory, Conviction, Finding, Offence
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
+from roundledger.protocol.inheritance import Credit, CreditLoss
 from roundledger.protocol.progress import get_local_steps
 
 
@@ -310,18 +312,17 @@ def check_verdict(state: LedgerState, command: RecordVerdict) -> None:
 
 
 def _withdraw_credit(state: LedgerState, command: RecordVerdict) -> None:
-    """Every report of credit reads these counts. No rule does, so they need no revision."""
     fake = command.verdict.header.body
     training = select_header_training(state, command.verdict.header)
     step_count = get_local_steps(state.manifest.recipe, training, fake.slot.round_number)
     step_count *= get_work_factor(training)
-    facts = state.participants[fake.executor_index].audits
-    facts.executed_step_count -= step_count
-    facts.credited_round_count -= fake.executor_index == fake.slot.host_index
-    for index in set((command.final_slot or state.list_disputes(fake)[-1]).auditor_indexes):
-        facts = state.participants[index].audits
+    credit = Credit(int(fake.executor_index == fake.slot.host_index), step_count)
+    withdraw_credit(state, CreditLoss(fake.slot, fake.executor_index, credit))
+    passers = (command.final_slot or state.list_disputes(fake)[-1]).auditor_indexes
+    for index in sorted(set(passers)):
         # A `FinalSlot` does not tell which of its passes counted.
-        facts.audited_step_count = max(0, facts.audited_step_count - step_count)
+        count = min(step_count, state.participants[index].audits.audited_step_count)
+        withdraw_credit(state, CreditLoss(fake.slot, index, Credit(audited_step_count=count)))
 
 
 def record_verdict(state: LedgerState, command: RecordVerdict) -> None:

@@ -10,6 +10,7 @@ from roundledger.protocol.encoding import Unsigned
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.history import Advisory, Conviction
 from roundledger.protocol.identifiers import RoundNumber
+from roundledger.protocol.inheritance import CreditLoss
 from roundledger.protocol.manifest import Run, verify_manifest
 from roundledger.protocol.orders import Withdraw
 from roundledger.protocol.related_runs import KeyVerdict, build_status
@@ -35,6 +36,7 @@ class ClosingStatement(NamedStatement, frozen=True, kw_only=True):
     # Of the last final round. It holds the manifest, so the statement needs no other file.
     certificate: Certificate
     convictions: tuple[Conviction, ...] = ()
+    credit_losses: tuple[CreditLoss, ...] = ()
     # The last round up to which every contribution of this run was re-executed, or 0. A conviction
     # can void passes, so this overrides the counts of an older certificate.
     fully_verified_round: Unsigned

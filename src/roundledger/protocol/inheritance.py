@@ -1,5 +1,8 @@
 """What a successor's first orders take over from its ancestors, besides the participants."""
 
+from fractions import Fraction
+
+from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import NamedRecord, Record, Unsigned
 from roundledger.protocol.enrollment import InviteId, SignUpLink
@@ -20,6 +23,19 @@ class Credit(Record, frozen=True):
     audited_step_count: Unsigned = 0
 
 
+def convert_credit(credit: Credit, step_ratio: Fraction) -> Credit:
+    step_counts = credit.executed_step_count, credit.audited_step_count
+    return Credit(credit.round_count, *(round(step_ratio * count) for count in step_counts))
+
+
+class CreditLoss(Record, frozen=True):
+    """What the executor or a passer of a final fake has lost by its proof."""
+
+    slot: Slot
+    participant_index: ParticipantField
+    credit: Credit
+
+
 class AncestorKey(Record, frozen=True):
     """A key that an ancestor has enrolled, whether or not the successor admits it."""
 
@@ -32,6 +48,8 @@ class AncestorKey(Record, frozen=True):
 
 
 class Inheritance(NamedRecord, frozen=True, kw_only=True):
+    # The ancestors' final fakes whose losses the credit of `keys` includes.
+    deducted_slots: tuple[Slot, ...] = ()
     keys: tuple[AncestorKey, ...] = ()
     # Those that `keys` name.
     links: tuple[SignUpLink, ...] = ()

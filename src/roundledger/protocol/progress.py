@@ -1,5 +1,7 @@
 """How much a run has trained, in the units that its users compare."""
 
+from fractions import Fraction
+
 from roundledger.protocol.amendments import Training, compute_work_size, select_training
 from roundledger.protocol.encoding import Message, Unsigned
 from roundledger.protocol.recipe import Recipe
@@ -22,6 +24,12 @@ def count_step_tokens(recipe: Recipe) -> int | None:
     """Return the tokens of one local step. The built-in decoder's tokens are bytes."""
     settings = recipe.program.settings
     return settings.get("batch_size", 0) * settings.get("context_length", 0) or None
+
+
+def compute_step_ratio(parent_recipe: Recipe, recipe: Recipe) -> Fraction:
+    """Return how many local steps of `recipe` hold the tokens of one step of `parent_recipe`."""
+    old_tokens, new_tokens = count_step_tokens(parent_recipe), count_step_tokens(recipe)
+    return Fraction(old_tokens, new_tokens) if old_tokens and new_tokens else Fraction(1)
 
 
 def get_local_steps(recipe: Recipe, training: Training, round_number: int) -> int:

@@ -10,6 +10,7 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import NamedRecord
 from roundledger.protocol.enrollment import InviteId
 from roundledger.protocol.history import Advisory, Conviction
+from roundledger.protocol.inheritance import CreditLoss
 from roundledger.protocol.manifest import (
     MAX_REPLICA_COUNT,
     Manifest,
@@ -50,6 +51,7 @@ class VerdictNotice(NamedStatement, frozen=True, kw_only=True):
     additions: Annotated[tuple[Signed[Order], ...], Meta(max_length=MAX_REPLICA_COUNT)] = ()
     # Of all rounds, as `withdrawals`.
     advisories: tuple[Advisory, ...] = ()
+    credit_losses: tuple[CreditLoss, ...] = ()
     # The runs before the parent, as far as the ledger has logged them.
     earlier_run_ids: tuple[Digest, ...] = ()
     # Of the requested round, if any.

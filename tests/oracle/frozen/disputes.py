@@ -11,6 +11,7 @@ from roundledger.protocol.history import Advisory, Conviction, Finding, Offence
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
+from roundledger.protocol.inheritance import Credit, CreditLoss
 from roundledger.protocol.progress import get_local_steps
 from tests.oracle.frozen.audits import hooks as audit_hooks
 from tests.oracle.frozen.audits.final_audits import (
@@ -321,10 +322,15 @@ def _withdraw_credit(state: LedgerState, command: RecordVerdict) -> None:
     executor.audits.executed_step_count -= step_count
     if fake.executor_index == fake.slot.host_index:
         executor.credited_round_count -= 1
+    losses, is_host = state.registry.credit_losses, fake.executor_index == fake.slot.host_index
+    losses.append(CreditLoss(fake.slot, fake.executor_index, Credit(int(is_host), step_count, 0)))
     passers = command.final_slot.auditor_indexes if command.final_slot else None
-    for index in set(state.list_disputes(fake)[-1].auditor_indexes if passers is None else passers):
+    passers = state.list_disputes(fake)[-1].auditor_indexes if passers is None else passers
+    for index in sorted(set(passers)):
         facts = state.participants[index].audits
-        facts.audited_step_count -= min(step_count, facts.audited_step_count)
+        lost_count = min(step_count, facts.audited_step_count)
+        facts.audited_step_count -= lost_count
+        losses.append(CreditLoss(fake.slot, index, Credit(0, 0, lost_count)))
 
 
 def record_verdict(state: LedgerState, command: RecordVerdict) -> None:

@@ -30,4 +30,5 @@ def apply_inheritance(state: LedgerState, inheritance: Inheritance) -> None:
         if key.link_id:
             registry.links[key.link_id].participant_indexes.append(index)
     state.revoked_invites.update(dict.fromkeys(inheritance.revoked_ids))
+    registry.deducted_slots += inheritance.deducted_slots
     registry.ancestor_run_ids += inheritance.run_ids

@@ -2,9 +2,10 @@
 
 from msgspec import Struct, field
 
+from roundledger.protocol.contributions import Slot
 from roundledger.protocol.enrollment import SignUpLink
 from roundledger.protocol.identifiers import ParticipantIndex
-from roundledger.protocol.inheritance import AncestorKey
+from roundledger.protocol.inheritance import AncestorKey, CreditLoss
 from roundledger.protocol.profiles import EMPTY_PROFILE, Profile
 
 
@@ -35,6 +36,10 @@ class Registry(Struct):
     spent_invites: dict[bytes, None] = field(default_factory=dict)
     # The ancestors whose invites and links are valid.
     ancestor_run_ids: list[bytes] = field(default_factory=list)
+    # Of this run's final fakes.
+    credit_losses: list[CreditLoss] = field(default_factory=list)
+    # The ancestors' final fakes whose losses the credit of `ancestor_keys` includes.
+    deducted_slots: list[Slot] = field(default_factory=list)
 
     def get_profile_state(self, participant_index: ParticipantIndex) -> ProfileState:
         return self.profiles.get(participant_index, _DEFAULT_PROFILE_STATE)

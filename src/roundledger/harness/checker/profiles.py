@@ -4,6 +4,8 @@ from collections import defaultdict
 from functools import cached_property
 from typing import NamedTuple
 
+from msgspec.structs import astuple, replace
+
 from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import (
     Check,
@@ -13,9 +15,11 @@ from roundledger.harness.checker.violations import (
 )
 from roundledger.protocol.api import admission, rankings
 from roundledger.protocol.api.reads import ParticipantRead
+from roundledger.protocol.contributions import Slot
 from roundledger.protocol.encoding import decode
-from roundledger.protocol.entries import ApplyOrder, Entry
-from roundledger.protocol.inheritance import Credit, Inherit
+from roundledger.protocol.entries import ApplyOrder, Entry, RecordClosing, RecordReport
+from roundledger.protocol.inheritance import Credit, CreditLoss, Inherit, convert_credit
+from roundledger.protocol.manifest import compute_run_id
 from roundledger.protocol.profiles import (
     MAX_PROFILE_CHANGES,
     Profile,
@@ -23,6 +27,7 @@ from roundledger.protocol.profiles import (
     RecordProfile,
     SetProfileVisibility,
 )
+from roundledger.protocol.progress import compute_step_ratio
 
 
 class _Version(NamedTuple):
@@ -81,7 +86,7 @@ class ProfileChecker:
     def _versions(self) -> dict[int, list[_Version]]:
         """By participant index, in the ledger's order."""
         versions: dict[int, list[_Version]] = defaultdict(lambda: [_Version()])
-        states = self._timeline.states
+        states, deducted_slots, run_ids = self._timeline.states, set[Slot](), set[bytes]()
 
         def add_version(index: int, **changes: object) -> None:
             versions[index].append(versions[index][-1]._replace(log_index=log_index, **changes))  # type: ignore[arg-type]
@@ -93,6 +98,18 @@ class ProfileChecker:
                 index = change.participant_index
                 if self._takes_effect(change, versions[index][-1], log_index):
                     add_version(index, profile=change.profile, change_count=change.change_number)
+            elif isinstance(command, RecordReport | RecordClosing):
+                losses = [
+                    i for i in self._list_losses(command, run_ids) if i.slot not in deducted_slots
+                ]
+                deducted_slots.update(item.slot for item in losses)
+                for loss in losses:
+                    held = versions[loss.participant_index][-1].inherited_credit
+                    counts = (
+                        max(0, a - b)
+                        for a, b in zip(astuple(held), astuple(loss.credit), strict=True)
+                    )
+                    add_version(loss.participant_index, inherited_credit=Credit(*counts))
             elif isinstance(command, ApplyOrder):
                 if states[log_index].terms is states[log_index - 1].terms:
                     continue
@@ -104,7 +121,23 @@ class ProfileChecker:
                     if len(versions[index := key.participant_index]) == 1:
                         add_version(index, profile=key.profile, is_hidden=key.is_profile_hidden)
                     add_version(index, inherited_credit=key.credit)
+                if isinstance(action, Inherit):
+                    deducted_slots.update(action.inheritance.deducted_slots)
+                    run_ids.update(action.inheritance.run_ids)
         return versions
+
+    def _list_losses(
+        self, command: RecordReport | RecordClosing, run_ids: set[bytes]
+    ) -> list[CreditLoss]:
+        if isinstance(command, RecordReport):
+            manifest, losses = command.report.manifest, command.report.notice.body.credit_losses
+        else:
+            closing = command.closing.body
+            manifest, losses = closing.certificate.manifest, closing.credit_losses
+        if compute_run_id(manifest.body) not in run_ids:
+            return []
+        ratio = compute_step_ratio(manifest.body.recipe, self._timeline.run.manifest.recipe)
+        return [replace(item, credit=convert_credit(item.credit, ratio)) for item in losses]
 
     def _takes_effect(self, change: ProfileChange, current: _Version, log_index: int) -> bool:
         timeline, index = self._timeline, change.participant_index

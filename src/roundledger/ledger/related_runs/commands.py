@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from roundledger.ledger.audits.pardons import record_disproved_pass
 from roundledger.ledger.audits.probation import grant_probation, has_inherited_probation
+from roundledger.ledger.credit_losses import deduct_inherited_losses, select_inherited_losses
 from roundledger.ledger.related_runs.ancestors import (
     count_own_ancestors,
     find_depth,
@@ -29,6 +30,7 @@ from roundledger.protocol.closing import ClosingStatement, build_closed_status
 from roundledger.protocol.entries import RecordClosing, RecordReport
 from roundledger.protocol.history import Advisory, Conviction, Offence
 from roundledger.protocol.identifiers import ParticipantIndex
+from roundledger.protocol.inheritance import CreditLoss
 from roundledger.protocol.manifest import Manifest, compute_run_id
 from roundledger.protocol.orders import Withdraw
 from roundledger.protocol.related_runs import KeyVerdict, VerdictReport, build_status
@@ -142,6 +144,21 @@ def _judge_closing(state: LedgerState, closing: ClosingStatement) -> _Effect:
     return _build_ancestor_effect(state, depth, manifest, statuses, as_of_index, closing.verdicts)
 
 
+def _list_new_losses(
+    state: LedgerState, command: RecordReport | RecordClosing, effect: _Effect
+) -> list[CreditLoss]:
+    depth = find_depth(state, effect.run_id)
+    if depth is None or effect.run_id not in state.registry.ancestor_run_ids:
+        return []
+    if isinstance(command, RecordReport):
+        manifest, losses = command.report.manifest, command.report.notice.body.credit_losses
+    else:
+        closing = command.closing.body
+        manifest, losses = closing.certificate.manifest, closing.credit_losses
+    last_round = state.related.ancestors[depth].link.round_number
+    return select_inherited_losses(state, manifest.body, last_round, losses)
+
+
 def _judge_command(state: LedgerState, command: RecordReport | RecordClosing) -> _Effect:
     if not state.rules.logs_ancestors:
         raise RejectedCommandError("only a ledger of revision 2 logs reports and closings")
@@ -157,6 +174,7 @@ def _judge_command(state: LedgerState, command: RecordReport | RecordClosing) ->
         is_new = effect.run_id not in related.closings
     if state.is_retired:
         effect.verdicts.clear()
+    is_new |= bool(_list_new_losses(state, command, effect))
     if not (is_new or effect.verdicts or effect.ancestors != related.ancestors):
         raise NoEffectError(f"the ledger already holds this of run {effect.run_id.hex()}")
     return effect
@@ -168,6 +186,7 @@ def check_related_command(state: LedgerState, command: RecordReport | RecordClos
 
 def apply_related_command(state: LedgerState, command: RecordReport | RecordClosing) -> None:
     effect, related = _judge_command(state, command), state.related
+    deduct_inherited_losses(state, _list_new_losses(state, command, effect))
     statuses, related.ancestors = list_ancestor_statuses(state), effect.ancestors
     if isinstance(command, RecordReport):
         replacements = command.report.notice.body.key_replacements

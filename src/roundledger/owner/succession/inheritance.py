@@ -2,11 +2,10 @@
 
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
-from fractions import Fraction
 from itertools import count
 from typing import TypeVar
 
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from roundledger.client.calls.session import Session
 from roundledger.concurrency import run_concurrently
@@ -23,9 +22,9 @@ from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.inheritance import (
     MAX_INHERITED_KEYS,
     AncestorKey,
-    Credit,
     Inherit,
     Inheritance,
+    convert_credit,
 )
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.orders import (
@@ -38,7 +37,7 @@ from roundledger.protocol.orders import (
     RevokeInvites,
 )
 from roundledger.protocol.probation import InheritedProbation, InheritProbation, ProbationStatus
-from roundledger.protocol.progress import count_step_tokens
+from roundledger.protocol.progress import compute_step_ratio
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.signatures import PublicKey, Signed, SigningKey, verify_signature
 from roundledger.server.config import NodeDirectory
@@ -205,12 +204,10 @@ def split_inheritance(
     recipe: Recipe,
 ) -> list[Inherit]:
     """Return orders of a bounded size, with credit in the steps of `recipe`."""
-    old_tokens, new_tokens = count_step_tokens(parent_recipe), count_step_tokens(recipe)
-    scale = Fraction(old_tokens, new_tokens) if old_tokens and new_tokens else Fraction(1)
+    ratio = compute_step_ratio(parent_recipe, recipe)
 
     def convert_key(key: AncestorKey) -> AncestorKey:
-        round_count, *step_counts = astuple(key.credit)
-        return replace(key, credit=Credit(round_count, *(round(scale * i) for i in step_counts)))
+        return replace(key, credit=convert_credit(key.credit, ratio))
 
     # A key can enroll between the two reads.
     invites = (item.invite for item in participants)
@@ -220,6 +217,7 @@ def split_inheritance(
         *(Inheritance(links=part) for part in _split_items(inheritance.links)),
         *(Inheritance(keys=part) for part in _split_items([keys[i] for i in sorted(keys)])),
         *(Inheritance(revoked_ids=part) for part in _split_items(inheritance.revoked_ids)),
+        *(Inheritance(deducted_slots=part) for part in _split_items(inheritance.deducted_slots)),
         Inheritance(run_ids=inheritance.run_ids),
     ]
     return list(map(Inherit, parts))

@@ -120,6 +120,7 @@ async def _build_statement(
         advisories=latest.finalization.advisories,
         certificate=latest.certificate,
         convictions=(await reader.fetch_incidents()).convictions,
+        credit_losses=notice.body.credit_losses,
         fully_verified_round=0 if verified.unaudited_count else verified.round_number,
         reason=ClosingReason.RETIRED,
         successor_run_id=successor_run_id,

@@ -6,15 +6,17 @@ Each is rejected unless it changes something, so anybody may repeat one.
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from roundledger.protocol.certificates import AncestorStatus
 from roundledger.protocol.closing import ClosingStatement, build_closed_status
 from roundledger.protocol.entries import RecordClosing, RecordReport
 from roundledger.protocol.history import Advisory, Conviction, Offence
 from roundledger.protocol.identifiers import ParticipantIndex
+from roundledger.protocol.inheritance import Credit, CreditLoss
 from roundledger.protocol.manifest import Manifest, compute_run_id
 from roundledger.protocol.orders import Withdraw
+from roundledger.protocol.progress import compute_step_ratio
 from roundledger.protocol.related_runs import KeyVerdict, VerdictReport, build_status
 from tests.oracle.frozen.audits.pardons import record_disproved_pass
 from tests.oracle.frozen.audits.probation import grant_probation, has_inherited_probation
@@ -142,6 +144,30 @@ def _judge_closing(state: LedgerState, closing: ClosingStatement) -> _Effect:
     return _build_ancestor_effect(state, depth, manifest, statuses, as_of_index, closing.verdicts)
 
 
+def _list_new_losses(
+    state: LedgerState, command: RecordReport | RecordClosing, effect: _Effect
+) -> list[CreditLoss]:
+    depth = find_depth(state, effect.run_id)
+    if depth is None or effect.run_id not in state.registry.ancestor_run_ids:
+        return []
+    if isinstance(command, RecordReport):
+        manifest, losses = command.report.manifest, command.report.notice.body.credit_losses
+    else:
+        closing = command.closing.body
+        manifest, losses = closing.certificate.manifest, closing.credit_losses
+    last_round = state.related.ancestors[depth].link.round_number
+    ratio = compute_step_ratio(manifest.body.recipe, state.manifest.recipe)
+    new_losses = []
+    for loss in losses:
+        round_count, executed, audited = astuple(loss.credit)
+        is_inherited = loss.participant_index in state.registry.ancestor_keys
+        is_new = loss.slot not in state.registry.deducted_slots
+        if is_inherited and is_new and loss.slot.round_number <= last_round:
+            credit = Credit(round_count, round(ratio * executed), round(ratio * audited))
+            new_losses.append(replace(loss, credit=credit))
+    return new_losses
+
+
 def _judge_command(state: LedgerState, command: RecordReport | RecordClosing) -> _Effect:
     if not state.rules.logs_ancestors:
         raise RejectedCommandError("only a ledger of revision 2 logs reports and closings")
@@ -157,6 +183,7 @@ def _judge_command(state: LedgerState, command: RecordReport | RecordClosing) ->
         is_new = effect.run_id not in related.closings
     if state.is_retired:
         effect.verdicts.clear()
+    is_new |= bool(_list_new_losses(state, command, effect))
     if not (is_new or effect.verdicts or effect.ancestors != related.ancestors):
         raise NoEffectError(f"the ledger already holds this of run {effect.run_id.hex()}")
     return effect
@@ -168,6 +195,13 @@ def check_related_command(state: LedgerState, command: RecordReport | RecordClos
 
 def apply_related_command(state: LedgerState, command: RecordReport | RecordClosing) -> None:
     effect, related = _judge_command(state, command), state.related
+    for loss in _list_new_losses(state, command, effect):
+        key = state.registry.ancestor_keys[loss.participant_index]
+        counts = map(int.__sub__, astuple(key.credit), astuple(loss.credit))
+        credit = Credit(*(max(0, count) for count in counts))
+        state.registry.ancestor_keys[loss.participant_index] = replace(key, credit=credit)
+        if loss.slot not in state.registry.deducted_slots:
+            state.registry.deducted_slots.append(loss.slot)
     statuses, related.ancestors = list_ancestor_statuses(state), effect.ancestors
     if isinstance(command, RecordReport):
         replacements = command.report.notice.body.key_replacements

@@ -57,7 +57,9 @@ def build_inheritance(state: LedgerState) -> Inheritance:
             profile_state.is_hidden,
         )
 
+    own_slots = dict.fromkeys(item.slot for item in registry.credit_losses)
     return Inheritance(
+        deducted_slots=(*registry.deducted_slots, *own_slots),
         keys=tuple(map(build_key, sorted(state.participants.keys() | registry.ancestor_keys))),
         links=tuple(use.link for use in registry.links.values()),
         revoked_ids=tuple(state.revoked_invites),

@@ -4,6 +4,7 @@ from collections.abc import Awaitable, Callable, Sequence
 
 from roundledger.ledger.authentication import verify_command_signatures
 from roundledger.ledger.certification import list_key_replacements, list_withdrawals
+from roundledger.ledger.credit_losses import list_reported_losses
 from roundledger.ledger.related_runs.ancestors import awaits_parent_status
 from roundledger.ledger.related_runs.authority import (
     check_new_related_command,
@@ -117,6 +118,7 @@ class VerdictNoticeService:
         return VerdictNotice(
             additions=state.nodes.voter_additions,
             advisories=tuple(state.advisories),
+            credit_losses=list_reported_losses(state),
             earlier_run_ids=tuple(item.link.run_id for item in state.related.ancestors[1:]),
             finalization=finalization,
             is_retired=state.is_retired,
