@@ -11,10 +11,14 @@ from roundledger.protocol.errors import CorruptMemoryError
 from roundledger.protocol.history import Offence
 from roundledger.protocol.manifest import PolicyV2
 from roundledger.protocol.takedowns import ChunkRange, Exclusion, list_range_indexes
+from roundledger.training.dataset import WholeDataset, count_chunks
 from roundledger.training.exclusions import ChunkMap
+from roundledger.training.held_out_loss import measure_loss
 from roundledger.training.registry import load_program
+from roundledger.training.sequential import SequentialRun
 from tests.client.scenarios import build_decoder_recipe, create_cluster
 from tests.referee.scenarios import ManualAuditor, record_verdicts, wait_for_offences
+from tests.support.runs import TEST_TEXT
 
 CHALLENGER = 50
 
@@ -102,3 +106,26 @@ def test_mapping_a_chunk_scans_no_ranges():
     assert list(map(chunk_map.map_index, range(21_000))) == [
         kept[index % len(kept)] if index in excluded else index for index in range(21_000)
     ]
+
+
+def test_loss_reads_no_training_data_after_an_exclusion_of_held_out_data():
+    recipe = build_decoder_recipe()
+    run = SequentialRun(recipe, WholeDataset(TEST_TEXT))
+    ranges, chunk_bytes = run.program.get_held_out_ranges(), recipe.dataset.chunk_bytes
+    training_chunk_count = min(item.start for item in ranges) // chunk_bytes
+    last_index = count_chunks(recipe.dataset) - 1
+    assert training_chunk_count < last_index
+    excluded = ChunkRange(last_index, last_index + 1)
+    chunk_map = ChunkMap(Amendments((Exclusion(1, (excluded,), training_chunk_count),)), 1)
+    training_bytes = training_chunk_count * chunk_bytes
+    losses = [
+        measure_loss(run.program, run.weights, chunk_map.build_view(WholeDataset(text), ranges))
+        for text in (TEST_TEXT, bytes(training_bytes) + TEST_TEXT[training_bytes:])
+    ]
+    assert losses[0] == losses[1]
+    assert losses[0].micronats and not losses[0].failure
+    everything = ChunkRange(training_chunk_count, last_index + 1)
+    chunk_map = ChunkMap(Amendments((Exclusion(1, (everything,), training_chunk_count),)), 1)
+    dataset = chunk_map.build_view(WholeDataset(TEST_TEXT), ranges)
+    micronats, failure = measure_loss(run.program, run.weights, dataset)
+    assert micronats is None and "is excluded" in failure
