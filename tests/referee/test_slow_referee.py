@@ -3,13 +3,15 @@
 import asyncio
 from unittest.mock import AsyncMock
 
-from roundledger.harness.behaviors import CorruptOperation
+from roundledger.harness.behaviors import CorruptOperation, IgnoreAudits
 from roundledger.protocol.api.watching import REPORT_FAKE, FakeReport
 from roundledger.protocol.orders import Revoke
 from roundledger.protocol.probation import RequestTrial
 from roundledger.verify.replaying.replay import replay_export
 from tests.client.scenarios import ROUND_MS
+from tests.referee import test_mistakes
 from tests.referee.scenarios import fetch_task
+from tests.referee.test_confirmations import wait_for_rounds
 from tests.referee.test_final_audits import (
     FAKE_ROUND,
     HOST,
@@ -68,3 +70,18 @@ def test_idle_workers_take_the_audits_that_hold_finality(monkeypatch):
         return execute_slot.await_count
 
     assert cluster.loop.run(run_scenario()) >= 4
+
+
+def test_idle_referee_takes_the_overdue_audits_of_a_silent_auditor():
+    cluster = test_mistakes.create_audited_cluster(host_count=2)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        cluster.start_participant(7, is_host=False, is_auditor=True, behaviors=[IgnoreAudits()])
+        for index in range(2):
+            cluster.start_participant(index)
+        await cluster.wait_for_state(lambda state: state.head_round)
+        await wait_for_rounds(20)  # Ten times `audit_timeout_ms`.
+        assert cluster.observer.state.final_round
+
+    cluster.loop.run(run_scenario())

@@ -15,7 +15,11 @@ from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.contributions import SignedHeader, Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.identifiers import ParticipantIndex
-from roundledger.server.referee.late_audits import iterate_skipped_audits, list_last_audits
+from roundledger.server.referee.late_audits import (
+    iterate_skipped_audits,
+    list_last_audits,
+    list_overdue_audits,
+)
 from roundledger.server.referee.struck_work import (
     list_presumed_headers,
     list_readmissible_headers,
@@ -24,6 +28,8 @@ from roundledger.server.referee.struck_work import (
 
 # A run without auditors can have thousands pending, and each case has a task.
 MAX_AUDIT_CASES = 32
+# Overdue audits at a time. With more, they could occupy a worker, which no dispute can suspend.
+MAX_OVERDUE_CASES = 2
 
 
 class Case(NamedTuple):
@@ -131,6 +137,7 @@ def list_cases(
         for item in list_replayable_records(state, round_)
     )
     tasks = list_referee_audits(state)
+    overdue = map(build_case, list_overdue_audits(state, MAX_AUDIT_CASES))
     presumed = (Case(item.header, item.stripe_weights) for item in list_presumed_passes(state))
 
     def iterate_audits(is_final: bool) -> Iterator[Case]:
@@ -156,6 +163,7 @@ def list_cases(
         share.order_cases(map(build_case, list_presumed_headers(state))),
         iterate_audits(is_final=True),
         islice(share.order_cases(presumed), MAX_AUDIT_CASES),
+        share.order_cases(overdue)[:MAX_OVERDUE_CASES],
     )
     return list(dict.fromkeys(cases))
 

@@ -2,9 +2,11 @@
 
 from collections.abc import Iterator
 
+import numpy as np
+
 from roundledger.ledger.audits.duties import find_latest_passes, list_reassigned_audits
-from roundledger.ledger.state import LedgerState
-from roundledger.ledger.table.layout import RowSet
+from roundledger.ledger.state import LedgerState, Round
+from roundledger.ledger.table.layout import Integers, RowSet, Status
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.identifiers import ContributionId, ParticipantIndex
 from roundledger.protocol.manifest import MILLION
@@ -31,8 +33,36 @@ def list_last_audits(state: LedgerState) -> list[SignedHeader]:
     pending_count = round_.audits.count_members(RowSet.REQUIRED)
     if not (is_overdue and 0 < pending_count <= MAX_LAST_AUDIT_SHARE * sample_count):
         return []
+    return _list_headers(state, _list_required_rows(state, round_))
+
+
+def list_overdue_audits(state: LedgerState, max_count: int) -> list[SignedHeader]:
+    """Return audits that hold the oldest round one audit timeout after its challenge window.
+
+    Each has timed out or has no auditor, so those of a fleet that is only busy are not among them.
+    """
+    round_, table = state.oldest_round, state.table
+    if not round_ or round_.window_start_ms is None:
+        return []
+    window_end_ms = round_.window_start_ms + state.get_window_ms(round_)
+    if state.time_ms < window_end_ms + state.policy.audit_timeout_ms:
+        return []
+    rows = _list_required_rows(state, round_)
+    offsets, assignments = table.list_assignments(rows, Status.ASSIGNED)
+    is_overdue = np.bincount(offsets, minlength=len(rows)) == 0
+    is_overdue[offsets[assignments["is_expired"]]] = True
+    return _list_headers(state, rows[is_overdue][:max_count])
+
+
+def _list_required_rows(state: LedgerState, round_: Round) -> Integers:
     rows = state.table.list_members(RowSet.REQUIRED)
-    rows = rows[state.table.contributions["round_number"][rows] == round_.round_number]
+    selected: Integers = rows[
+        state.table.contributions["round_number"][rows] == round_.round_number
+    ]
+    return selected
+
+
+def _list_headers(state: LedgerState, rows: Integers) -> list[SignedHeader]:
     return [state.audits.get_audit(key).signed_header for key in state.table.list_ids(rows)]
 
 
