@@ -59,3 +59,14 @@ def test_wrong_referee_beside_a_wrong_challenger_convicts_nobody(monkeypatch, re
 def test_fake_convicts_whether_or_not_the_second_referee_answers(monkeypatch, stop_referee):
     state = run_with_wrong_nodes(monkeypatch, ("participant-0",), stop_referee=stop_referee)
     assert list(get_convictions(state)) == [0] and not state.variations
+
+
+def test_wrong_referee_beside_a_wrong_host_convicts_no_challenger(monkeypatch):
+    state = run_with_wrong_nodes(monkeypatch, ("referee-0", "participant-0"))
+    assert 1 not in get_convictions(state)
+    assert [(i.slot.round_number, i.slot.host_index) for i in state.variations] == [(2, 0)]
+
+
+def test_false_challenge_convicts_although_the_second_referee_is_asked(monkeypatch):
+    state = run_with_wrong_nodes(monkeypatch, ("participant-1",))
+    assert list(get_convictions(state)) == [1] and not state.variations

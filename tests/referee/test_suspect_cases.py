@@ -13,6 +13,7 @@ from roundledger.protocol.manifest import Policy
 from roundledger.protocol.replies import InvalidRequestError
 from roundledger.server.referee.node import Referee
 from roundledger.server.referee.suspect_cases import FILE_NAME
+from roundledger.server.referee.voided_work import VoidedWork
 from roundledger.storage.disk import StorageError
 from tests.client.scenarios import build_decoder_recipe
 from tests.referee.test_mistakes import list_problems
@@ -23,6 +24,12 @@ from tests.replica.test_due_rechecks import (
     finalize_fakes,
     submit_order,
 )
+
+
+@pytest.fixture(autouse=True)
+def disable_voided_work(monkeypatch):
+    """In version 1, that search would find a fake whose stored case was lost."""
+    monkeypatch.setattr(VoidedWork, "run", lambda _: asyncio.Event().wait())
 
 
 @pytest.fixture

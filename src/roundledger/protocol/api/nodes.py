@@ -158,6 +158,18 @@ class ReexecuteReply(Reply, frozen=True):
     payload: bytes
     # Those of its Merkle proof under the update digest.
     siblings: tuple[Digest, ...]
+    # That of the execution, which can differ from the header's.
+    trace_commitment: Digest | None = None
+
+
+class VoidedWorkRead(Read, frozen=True):
+    first_round: Positive
+
+
+class VoidedWorkReply(Reply, frozen=True):
+    # None if no round from `first_round` on has any.
+    round_number: Positive | None
+    host_indexes: tuple[Unsigned, ...]
 
 
 REPORT_STRIPES = Endpoint(
@@ -189,6 +201,12 @@ GET_COMMIT_POSITION = Endpoint(
 )
 GET_SKETCH_SEED = Endpoint(
     "get_sketch_seed", Read, SketchSeedReply, "The secret seed of the near-duplicate screen."
+)
+FIND_VOIDED_WORK = Endpoint(
+    "find_voided_work",
+    VoidedWorkRead,
+    VoidedWorkReply,
+    "The next final round with unsettled contributions whose passes no longer stand.",
 )
 REEXECUTE_STRIPE = Endpoint(
     "reexecute_stripe",

@@ -167,17 +167,27 @@ class Judge:
         return result == get_claimed_result(header)
 
     async def _check_other_referees(self, case: Case, result: SlotResult) -> None:
-        """Raise `NoResultError` if another machine reproduces an update that `result` disproves."""
-        program_name, slot = self._run.manifest.recipe.program.name, case.slot
-        if is_built_in(program_name) or result.update_digest == case.header.body.update_digest:
-            return
-        round_ms = self._follower.state.policy.round_ms
-        if names := await list_reproducing_referees(self._context, case, round_ms):
-            raise NoResultError(
-                f"{names[0]} reproduces the slot of host {slot.host_index} in round "
-                f"{slot.round_number}, and this referee does not: compare their installations of "
-                f"program {program_name!r}"
-            )
+        """Raise `NoResultError` if another machine reproduces a result that `result` disproves."""
+        checked_results = [result]
+        program_name, header, slot = (
+            self._run.manifest.recipe.program.name,
+            case.header.body,
+            case.slot,
+        )
+        while not is_built_in(program_name):  # A further challenge can arrive meanwhile.
+            state = self._follower.state
+            signed = get_claimed_result(header), *(i.result for i in list_challenges(state, header))
+            unchecked = [i for i in dict.fromkeys(signed) if i not in checked_results]
+            if not unchecked:
+                return
+            round_ms = state.policy.round_ms
+            if names := await list_reproducing_referees(self._context, case, unchecked, round_ms):
+                raise NoResultError(
+                    f"{names[0]} reproduces a result for the slot of host {slot.host_index} in "
+                    f"round {slot.round_number}, and this referee does not: compare their "
+                    f"installations of program {program_name!r}"
+                )
+            checked_results += unchecked
 
     def _awaits_game(self, header: Header) -> bool:
         """Return whether a game about `header` can still start."""

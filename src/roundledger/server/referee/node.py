@@ -58,6 +58,7 @@ from roundledger.server.referee.struck_work import (
 )
 from roundledger.server.referee.suspect_cases import SuspectCases
 from roundledger.server.referee.taken_cases import TakenCases
+from roundledger.server.referee.voided_work import VoidedWork
 from roundledger.training.execution import Execution, ExecutionFailedError
 
 # Listing jobs reads every pending audit, so a burst of entries shares one pass.
@@ -122,6 +123,9 @@ class Referee:
             lambda: judge.guard.has_mismatch,
         )
         self._search = ReferenceSearch(context, follower, self._evaluator, self._suspect_cases)
+        self._voided_work = VoidedWork(
+            context, follower, self._evaluator, self._suspect_cases, self._job_event.set
+        )
         self._lost_bases = LostBases(context, follower, judge)
         self._has_passed_self_test = False
         # From request handlers, whose errors end only the request.
@@ -152,6 +156,8 @@ class Referee:
             await self._pass_self_test()
             group.create_task(self._reports.run())
             group.create_task(self._repeat_job(self._lost_bases.run))
+            if not self.state.rules.rechecks_final_work:
+                group.create_task(self._repeat_job(self._voided_work.run))
             group.create_task(self.confirmer.run())
             if self._settings.records_loss and self._losses.can_measure():
                 group.create_task(self._repeat_job(self._losses.run))
@@ -223,6 +229,7 @@ class Referee:
                 hinted.append(overdue)
                 ranked = [*self._suspect_cases, *list_cases(self.state, suspected, hinted, share)]
             ranked = self._reports.append_case(ranked)
+            ranked += filter(None, [self._voided_work.current_case])
             self._evaluator.order_cases(ranked)
             if share.referee_count > 1:
                 self._taken_cases.update_cases(ranked, self._estimate_execution_ms())
@@ -392,7 +399,8 @@ class Referee:
             self._repaired_executions.put(header, execution)
         siblings = _build_update_tree(execution).build_proof(stripe_index).siblings
         payload = execution.stripe_payloads[stripe_index]
-        return ReexecuteReply(self._follower.state.position, payload, siblings)
+        commitment = execution.compute_result(self._run.run_id, header.slot).trace_commitment
+        return ReexecuteReply(self._follower.state.position, payload, siblings, commitment)
 
     async def _execute_repair(self, request: ReexecuteRequest) -> Execution:
         """Return an execution that reproduces the update, or the last of several that do not."""

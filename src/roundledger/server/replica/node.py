@@ -378,6 +378,7 @@ class Replica:
         bind(nodes.GET_SNAPSHOT, self._feed.get_snapshot)
         bind(nodes.GET_COMMIT_POSITION, self._feed.get_commit_position)
         bind(nodes.GET_SKETCH_SEED, self._get_sketch_seed)
+        bind(nodes.FIND_VOIDED_WORK, self._browsing.find_voided_work)
         bind(peer_api.LEADER_PROPOSE, self._propose)
         bind(peer_api.LEADER_REPORT_STRIPES, self._leader.report_stripes)
         bind(peer_api.LEADER_REPORT_LIVENESS, self._report_liveness)

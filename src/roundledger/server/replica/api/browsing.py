@@ -14,6 +14,7 @@ from roundledger.ledger.takedowns import list_requested_rechecks
 from roundledger.protocol.api import browsing
 from roundledger.protocol.api.browsing import EvidenceSummary, PendingAudit, SlotSummary
 from roundledger.protocol.api.common import Read
+from roundledger.protocol.api.nodes import VoidedWorkRead, VoidedWorkReply
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.entries import (
     Enroll,
@@ -187,6 +188,12 @@ class BrowsingService:
         key = "recheck_round", self._voided_passes.is_current()
         recheck_round = self._applier.memoize(key, self._find_recheck_round)
         return browsing.DisputesReply(self._state.position, disputes, recheck_round)
+
+    async def find_voided_work(self, request: VoidedWorkRead) -> VoidedWorkReply:
+        await self._applier.prepare_read(request)
+        await self._voided_passes.wait_until_current()
+        round_number, host_indexes = self._voided_passes.find_due_round(request.first_round)
+        return VoidedWorkReply(self._state.position, round_number, host_indexes)
 
     def _find_recheck_round(self) -> int | None:
         if not self._voided_passes.is_current() or self._voided_passes.may_void_more():

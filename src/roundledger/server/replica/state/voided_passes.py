@@ -7,8 +7,8 @@ import asyncio
 from bisect import bisect_right
 from collections import Counter, deque
 from collections.abc import Iterable, Iterator
-from itertools import chain
-from operator import attrgetter, sub
+from itertools import chain, groupby
+from operator import attrgetter, itemgetter, sub
 from typing import NamedTuple, NoReturn
 
 from roundledger.concurrency import retry_until_success
@@ -160,6 +160,13 @@ class VoidedPasses:
         """
         blocks = self._blocks if self._state.rules.rechecks_final_work else []
         return chain.from_iterable(map(VoidedSlots.iterate_due_slots, list(blocks)))
+
+    def find_due_round(self, first_round: int) -> tuple[int | None, tuple[int, ...]]:
+        """Return the first round from `first_round` on with due slots, and their host indexes."""
+        blocks = self._blocks[max(0, self._count_blocks(first_round) - 1) :]
+        slots = chain.from_iterable(block.iterate_due_slots(first_round) for block in blocks)
+        number, group = next(groupby(slots, itemgetter(0)), (None, iter(())))
+        return number, tuple(host_index for _, host_index in group)
 
     def list_due_readers(self, removal: RemoveData) -> list[tuple[int, int]]:
         hosts = _group_hosts((item.round_number, item.host_indexes) for item in removal.readers)

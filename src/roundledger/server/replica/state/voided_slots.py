@@ -59,8 +59,10 @@ class VoidedSlots:
         parts = is_voided[start:], is_voided, is_convicted
         return VoidedCounts(*(int(np.count_nonzero(part)) for part in parts))
 
-    def iterate_due_slots(self) -> Iterator[tuple[int, int]]:
-        return map(self._decode_key, self._keys[self._flags[_IS_DUE]] if self._due_count else ())
+    def iterate_due_slots(self, first_round: int = 0) -> Iterator[tuple[int, int]]:
+        start = self._count_earlier(first_round) if first_round > self.first_round else 0
+        keys = self._keys[start:][self._flags[_IS_DUE, start:]] if self._due_count else ()
+        return map(self._decode_key, keys)
 
     def list_due_slots(self, hosts: HostsByRound) -> list[tuple[int, int]]:
         offsets = np.unique(self._find_offsets(hosts))
