@@ -11,9 +11,11 @@ The HTTP server already copied its segments, so the exposed readers were other n
 
 ## Still open
 
-| Case | Option, and why it was not built |
-|---|---|
-| A peer copies a state that a full disk cannot take, so the step copies it in memory | Dropping the state would restart that copy at every round, and a replacement beside short disks might never end |
-| A lost delta or snapshot is recomputed | It needs an old state and a sum, three arrays, and two stripes have two spare ones. No lease helps. The member would have to give up its head, and all members need that repair at once |
+Both cases were counted in the simulated cluster, for two stripes with a budget of eight arrays.
 
-`test_full_disk_keeps_an_aggregator_within_its_budget` is the expected failure. Neither option was tried in code.
+| Case | Peak | Attempt |
+|---|---|---|
+| A peer copies a state that a full disk cannot take, so the step copies it in memory | 9 | Dropping that state gave a peak of 6. But none of ten copies that spanned a step then ended, and all ten do now. A replacement beside short disks might never catch up, so it was not adopted |
+| A lost delta or snapshot is recomputed | 9 | None in code. It needs an old state and a sum, three arrays, and there are two spare ones, so no lease helps. A step that streams the state from a file would fit, and remains to be built |
+
+`test_full_disk_keeps_an_aggregator_within_its_budget` is the expected failure.

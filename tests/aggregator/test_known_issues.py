@@ -2,7 +2,6 @@
 
 import asyncio
 from contextlib import suppress
-from unittest.mock import AsyncMock
 
 import pytest
 
@@ -118,7 +117,10 @@ def test_no_dataset_is_added_after_the_lease_of_its_shards_has_expired(monkeypat
 @expect_failure("a step copies a state that a peer is reading and that the disk cannot take")
 @run_simulated
 async def test_full_disk_keeps_an_aggregator_within_its_budget(peak_counts, monkeypatch):
-    monkeypatch.setattr(SnapshotPins, "pin_state", AsyncMock(side_effect=StorageError("full")))
+    async def refuse_state(*_):  # A mock would keep its arguments.
+        raise StorageError("the disk is full")
+
+    monkeypatch.setattr(SnapshotPins, "pin_state", refuse_state)
     groups = ((0, 1, 2), (0, 1, 2))
     cluster = await Cluster(12, 2 * STRIPE_PARAMETERS, groups, cache_bytes=1).start()
     await run_derived_rounds(cluster, 1)
