@@ -61,13 +61,14 @@ def run_seed(seed, arguments):
         rules_name=arguments.rules,
     )
     simulation, failure = scenario.simulation, None
-    logging.root.handlers[0].setFormatter(TraceFormatter(simulation.loop))
+
+    def watch_simulation(watched):
+        logging.root.handlers[0].setFormatter(TraceFormatter(watched.loop))
+        return check_recorded_calls(watched) if arguments.check_history else nullcontext()
+
     try:
-        with (
-            plant_bug(arguments.planted_bug) if arguments.planted_bug else nullcontext(),
-            check_recorded_calls(simulation) if arguments.check_history else nullcontext(),
-        ):
-            scenario.run()
+        with plant_bug(arguments.planted_bug) if arguments.planted_bug else nullcontext():
+            scenario.run(watch_simulation)
     except Exception as error:
         failure = f"{type(error).__name__}: {error}"
         if description := simulation.monitor.wrong_value_description:

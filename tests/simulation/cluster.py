@@ -28,10 +28,12 @@ from roundledger.client.execution.compute import ComputeEngine
 from roundledger.harness.observer import LedgerObserver
 from roundledger.harness.scripted import ParticipantSpec, ScriptedParticipant
 from roundledger.network.peer_transport import RECONNECT_INTERVAL_MS
+from roundledger.protocol.api.stripes import GET_OPTIMIZER
 from roundledger.protocol.errors import ConfigurationError, CorruptMemoryError
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.rpc import NodeRole
 from roundledger.server.aggregator.node import Aggregator
+from roundledger.server.aggregator.serve.optimizer import OptimizerHandler
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.ledger_identity.markers import TRACKING_FILE_NAME
 from roundledger.server.node import NodeContext, RestartRequestedError
@@ -40,6 +42,7 @@ from roundledger.server.referee.settings import RefereeSettings
 from roundledger.server.replica.bootstrap import SnapshotCopiedError
 from roundledger.server.replica.node import Replica
 from roundledger.server.replica.settings import ReplicaSettings
+from roundledger.server.roles import add_inheritance
 from roundledger.storage.disk import StorageError
 from tests.simulation.confirmer import SimulatedConfirmer
 from tests.simulation.disk import MemoryDisk
@@ -91,6 +94,8 @@ class SimulatedCluster:
         self.referee_settings = RefereeSettings()
         self.archive = self.backup_archive = self.mirror = None
         self.parent_closing = None
+        # Whether aggregators have the endpoint that otherwise only their processes bind.
+        self.serves_optimizer = keyed_run.directory is not None
         # By URL: the network and the name of a node of another run.
         self.related_nodes = {}
         manifest = self.run.manifest
@@ -219,6 +224,8 @@ class SimulatedCluster:
             parent_closing=self.parent_closing,
             connect_url=lambda url, _: nullcontext(UrlTransport(self.related_nodes, name)),
         )
+        if keyed_run.directory and role == NodeRole.REPLICA:
+            context = add_inheritance(context, keyed_run.directory.get_node_directory(name))
         table = self.node_tables[name] = context.nodes
         referee_names = NodeRole.REFEREE.select_names(self.node_names)
 
@@ -236,7 +243,12 @@ class SimulatedCluster:
             return Replica(context, self.replica_settings, keys, [keyed_run.beacon])
         if role == NodeRole.AGGREGATOR:
             archives = [self.archive, self.backup_archive] + [self.mirror] * bool(self.mirror)
-            return Aggregator(context, self.aggregator_settings, keyed_run.text, None, *archives)
+            files = keyed_run.open_initial_files(name)
+            node = Aggregator(context, self.aggregator_settings, keyed_run.text, files, *archives)
+            if self.serves_optimizer:
+                handler = OptimizerHandler(node.get_member, files)
+                node.service.bind(GET_OPTIMIZER, handler.get_optimizer)
+            return node
         return Referee(context, self.referee_settings, SimulatedConfirmer(self.run.run_id))
 
     def kill_process(self, name, *, loses_power=True):

@@ -89,7 +89,7 @@ class ParticipantPlan:
     start_ms: int = 0
     # The time of one execution on its device.
     compute_ms: int = 0
-    # Each further process is a clone with the same key.
+    # Each further process is a clone with the same key. 0: a successor has not inherited it.
     process_count: int = 1
 
     @property
@@ -98,12 +98,12 @@ class ParticipantPlan:
 
     @property
     def is_reliable(self):
-        return not self.behaviors
+        return bool(self.process_count) and not self.behaviors
 
     @property
     def stops_auditing(self):
         stops = any(isinstance(behavior, NON_AUDITING_BEHAVIORS) for behavior in self.behaviors)
-        return self.is_auditor and stops
+        return bool(self.process_count) and self.is_auditor and stops
 
 
 @dataclass(frozen=True)
@@ -119,6 +119,8 @@ class Configuration:
     # Unlike the synthetic program, the decoder makes auditors download weights and data.
     uses_decoder: bool = False
     has_parent: bool = False
+    # The `KeyedRun` of a successor that the owner's commands have created.
+    keyed_run: object = None
     has_archive: bool = False
     has_backup_archive: bool = False
     archive_sync_delay_ms: int = 0

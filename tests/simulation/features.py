@@ -29,6 +29,14 @@ from tests.simulation.related_runs import add_parent, close_runs, prove_fake_in_
 from tests.simulation.restores import move_run, restore_backup, take_backup
 from tests.simulation.sign_up import SIGN_UP_FAULTS, draw_sign_up_fault
 from tests.simulation.stripe_moves import check_finished_moves, drain_lost_aggregators, move_stripes
+from tests.simulation.successors import (
+    HandOverSuccession,
+    RestoreSuccession,
+    back_up_run,
+    hand_over_run,
+    lose_run,
+    require_lost_run,
+)
 from tests.simulation.workload import amend_timing
 
 
@@ -43,6 +51,8 @@ class Feature(NamedTuple):
     continue_run: Callable | None = None
     # If set, this coroutine function runs once the run is complete.
     finish_run: Callable | None = None
+    # If set, this `Succession` creates a successor, which then runs under faults too.
+    succession_type: type | None = None
 
 
 def _prepare_corruption(configuration, random):
@@ -95,6 +105,11 @@ def _prepare_stripe_moves(configuration, random):
     return prepare_node_changes(configuration, random)
 
 
+def _prepare_restore(configuration, random):
+    add_storage = random.choice([None, _add_archive, _add_archive, _add_retention])
+    return add_storage(configuration, random) if add_storage else configuration
+
+
 FEATURES = {
     "none": Feature(2),
     "mirror": Feature(1, (disturb_cdn, stop_mirror), add_mirror, finish_run=count_mirror_reads),
@@ -137,6 +152,19 @@ FEATURES = {
         prepare_node_changes,
         continue_run=finish_node_changes,
         finish_run=restore_backup,
+    ),
+    "hand_over": Feature(
+        0,
+        (amend_training, order_probation),
+        continue_run=hand_over_run,
+        succession_type=HandOverSuccession,
+    ),
+    "lost_run": Feature(
+        0,
+        (back_up_run, back_up_run, lose_run, amend_training, order_probation),
+        _prepare_restore,
+        finish_run=require_lost_run,
+        succession_type=RestoreSuccession,
     ),
 }
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import copy
+import dataclasses
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, contextmanager
@@ -264,3 +265,15 @@ def count_a_learner_in_the_quorum(compute_quorum_value, leadership, own, own_val
     if leadership.progress.keys() <= membership.latest.keys():
         return quorum_value
     return sorted([own_value, *values])[-membership.majority]
+
+
+@register_bug("succession", "owner.succession.inheritance:select_participants")
+def inherit_banned_keys(select_participants, owner, enrolled, orders):
+    pardoned = ((enrollment, replace(reply, conviction=None)) for enrollment, reply in enrolled)
+    return select_participants(owner, pardoned, orders)
+
+
+@register_bug("succession", "owner.recovery.start:load_start")
+def restore_without_the_optimizer_state(load_start, *arguments, **options):
+    start = load_start(*arguments, **options)
+    return dataclasses.replace(start, optimizer_rows=0 * start.optimizer_rows)

@@ -2,8 +2,10 @@
 
 import asyncio
 import logging
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
+from pathlib import Path
 from random import Random
+from tempfile import TemporaryDirectory
 
 from roundledger.consensus.status import ReplicaState
 from roundledger.protocol.nodes import parse_node_name
@@ -15,6 +17,7 @@ from tests.simulation.injector import FaultInjector
 from tests.simulation.levels import LEVEL_FAULTS, count_upper_work, draw_levels, enable_levels
 from tests.simulation.restores import continue_without_archive
 from tests.simulation.simulation import Simulation
+from tests.simulation.successors import isolate_owner, start_successor
 from tests.simulation.witness import WitnessScenario
 from tests.simulation.workload import (
     INTERVENTIONS,
@@ -34,6 +37,7 @@ class Scenario:
         self, seed, *, faults=None, adjust_configuration=None, feature_name=None, rules_name=None
     ):
         """The keyword arguments narrow what the seed draws, to aim at one kind of bug."""
+        self._seed = seed
         self._random = random = Random(f"scenario-{seed}")
         self._feature = draw_feature(seed, "none" if faults else feature_name)
         rules_name = rules_name or Random(f"rules-{seed}").choice(DEFAULT_RULES_NAMES)
@@ -41,7 +45,9 @@ class Scenario:
         configuration = self._feature.adjust_configuration(configuration, random)
         backup_random = Random(f"backups-{seed}")
         configuration = draw_backup_policy(configuration, backup_random)
-        unequal = None if faults else draw_levels(configuration, Random(f"levels-{seed}"))
+        # The owner's commands refuse two levels with the simulator's codec.
+        has_one_level = faults or self._feature.succession_type
+        unequal = None if has_one_level else draw_levels(configuration, Random(f"levels-{seed}"))
         configuration, self._has_levels = unequal or configuration, bool(unequal)
         if adjust_configuration:
             configuration = adjust_configuration(configuration)
@@ -58,8 +64,24 @@ class Scenario:
         has_witness = witness_random.random() < WITNESS_SHARE and not faults
         self._witness = WitnessScenario(self.simulation, witness_random) if has_witness else None
 
-    def run(self):
-        self.simulation.run_scenario(self._run_phases())
+    def run(self, watch_simulation=nullcontext):
+        """Each simulation, also that of a successor, runs within `watch_simulation(it)`."""
+        simulation = self.simulation
+        with ExitStack() as stack:
+            if succession_type := self._feature.succession_type:
+                root = Path(stack.enter_context(TemporaryDirectory()))
+                stack.enter_context(isolate_owner(root))
+                simulation.succession = succession_type(simulation, root)
+            with watch_simulation(simulation):
+                simulation.run_scenario(self._run_phases())
+            if succession_type:
+                configuration = simulation.succession.create_successor()
+                faults = self._random.sample(FAULTS + INTERVENTIONS, 8)
+                successor = Scenario(
+                    self._seed, faults=faults, adjust_configuration=lambda _: configuration
+                )
+                successor.run(watch_simulation)
+                simulation.monitor.counts["successor_run"] += 1
 
     async def _run_phases(self):
         simulation, random = self.simulation, self._random
@@ -73,6 +95,8 @@ class Scenario:
         if self._feature.check_run:
             await self._feature.check_run(simulation)
             return
+        if simulation.keyed_run.directory:
+            await simulation.limit_duration(start_successor(simulation), "the inherited orders")
         client = asyncio.create_task(RandomClient(simulation, simulation.create_random()).run())
         await self._inject_faults()
         client.cancel()
@@ -90,7 +114,8 @@ class Scenario:
                 self._injector.record_fault("progress_despite_archive_outage")
                 lasting_faults.enter_context(simulation.archive.fail_requests(random))
                 lasting_faults.enter_context(continue_without_archive(simulation))
-            await simulation.check_progress()
+            if not simulation.monitor.state.is_run_complete:  # A hand-over has ended it.
+                await simulation.check_progress()
         await simulation.check_completion()
         count_upper_work(simulation.monitor)
         if self._witness:

@@ -18,6 +18,7 @@ from roundledger.protocol.digests import hash_values
 from roundledger.protocol.errors import CorruptMemoryError
 from roundledger.protocol.orders import EndRun, Order, Revoke
 from roundledger.protocol.recipe import CHUNK_PARAMETERS
+from roundledger.server.config import NodeDirectory
 from roundledger.server.referee.node import Referee
 from roundledger.server.referee.settings import RefereeSettings
 from roundledger.server.replica.bootstrap import SnapshotCopiedError
@@ -66,7 +67,7 @@ def _find_first_error(error):
 
 class Simulation(SimulatedCluster):
     def __init__(self, seed, configuration):
-        keyed_run = build_test_run(
+        keyed_run = configuration.keyed_run or build_test_run(
             configuration.policy,
             recipe=_build_recipe(configuration.uses_decoder, len(configuration.stripe_groups)),
             replica_count=configuration.replica_count,
@@ -105,12 +106,15 @@ class Simulation(SimulatedCluster):
             for process_index in range(plan.process_count)
         }
         self.certificate_stores = {name: CertificateStore() for name in self.participant_indexes}
-        self.backup = None
+        self.backup = self.succession = None
         # The nodes of a machine that is gone for good.
         self.destroyed_names = []
         self._owner_session = self.create_session("owner")
         self._order_lock = asyncio.Lock()
         self._order_count = 0
+        if keyed_run.directory:
+            holder = NodeDirectory(keyed_run.directory.owner_path)
+            self._order_count = len(holder.read_initial_orders(self.run))
         self.loop.after_step = self._observe_replicas
 
     def _observe_replicas(self):
@@ -264,10 +268,15 @@ class Simulation(SimulatedCluster):
 
     async def check_progress(self):
         """With no fault left, every reliable host contributes again, and the run ends cleanly."""
+        await self.check_contributions()
+        await self.limit_duration(self.submit_order(EndRun()), "the order to end the run")
+        await self.wait_for_ledger(lambda: self.monitor.state.is_run_complete, "the last round")
+
+    async def check_contributions(self):
         timeline, plans = self.monitor.timeline, list(enumerate(self.configuration.participants))
         enrolled = self.monitor.state.participants
         await self.wait_for_ledger(
-            lambda: enrolled.keys() >= dict(plans).keys(), "every enrollment"
+            lambda: enrolled.keys() >= {*self.participant_indexes.values()}, "every enrollment"
         )
         # An audit that only silent auditors may run waits until the owner revokes them.
         if silent_indexes := tuple(index for index, plan in plans if plan.stops_auditing):
@@ -280,8 +289,6 @@ class Simulation(SimulatedCluster):
             return not host_indexes.difference(*(attempt.slots for attempt in new_attempts))
 
         await self.wait_for_ledger(have_all_contributed, f"updates of hosts {host_indexes}")
-        await self.limit_duration(self.submit_order(EndRun()), "the order to end the run")
-        await self.wait_for_ledger(lambda: self.monitor.state.is_run_complete, "the last round")
 
     async def check_completion(self):
         """The last round becomes final, equivocators are convicted, and copies are repaired."""

@@ -71,6 +71,13 @@ NARROWED_SCENARIOS = {
     | narrow_scenario(move_stripes, window_ms=0),
     "promote_a_learner_before_it_has_the_ledger": narrow_to_replica_addition(slows_learner=True),
     "count_a_learner_in_the_quorum": narrow_to_replica_addition(slows_learner=False),
+    "inherit_banned_keys": {
+        "feature_name": "hand_over",
+        "adjust_configuration": partial(
+            adjust_configuration, offender=ParticipantPlan(behaviors=(Equivocate(),))
+        ),
+    },
+    "restore_without_the_optimizer_state": {"feature_name": "lost_run"},
     "log_unchecked_entries": {
         "feature_name": "wrong_command",
         "adjust_configuration": partial(dataclasses.replace, corruption_pattern="Commit.results"),

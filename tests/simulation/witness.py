@@ -7,12 +7,9 @@ from functools import partial
 
 from roundledger.client.duties.context import RunResources
 from roundledger.concurrency import retry_until_success
-from roundledger.protocol.api.stripes import GET_OPTIMIZER
 from roundledger.protocol.replies import Position, RequestError, UnavailableError
 from roundledger.protocol.rpc import NodeRole, Service
 from roundledger.protocol.witnessing import GET_COSIGNATURE, CosignatureRead, WitnessKey
-from roundledger.server.aggregator.node import Aggregator
-from roundledger.server.aggregator.serve.optimizer import OptimizerHandler
 from roundledger.storage.disk import StorageError
 from roundledger.verify.watch.following import follow_ledger, serve_cosignature
 from roundledger.verify.watch.sampler import Sampler
@@ -25,18 +22,6 @@ from tests.support.runs import derive_seed
 USER_NAME = "witness-user"
 RETRY_DELAY_MS = 200
 RETRY_TIMEOUT_MS = 3_000
-
-
-def serve_optimizer_states(cluster):
-    """Add the endpoint that only a real aggregator's process binds. Call it before any start."""
-    serve_node = cluster.serve_node
-
-    def bind_and_serve(name, node, process):
-        if isinstance(node, Aggregator):
-            node.service.bind(GET_OPTIMIZER, OptimizerHandler(node.get_member, None).get_optimizer)
-        serve_node(name, node, process)
-
-    cluster.serve_node = bind_and_serve
 
 
 class SimulatedWitness:
@@ -105,7 +90,7 @@ class WitnessScenario:
             seed=random.getrandbits(64),
         )
         self._first_round = None
-        serve_optimizer_states(simulation)
+        simulation.serves_optimizer = True
 
     async def inject_faults(self, injector):
         simulation, witness, random = self._simulation, self._witness, self._random

@@ -17,6 +17,7 @@ from roundledger.protocol.manifest import (
 )
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.signatures import SigningKey
+from roundledger.server.aggregator.store.initial_state import InitialStateFiles
 from roundledger.training.aggregation import compute_initial_checkpoint
 from roundledger.training.program import create_initial_stripe
 from roundledger.training.registry import build_recipe, load_program
@@ -39,6 +40,16 @@ class KeyedRun:
     owner_key: SigningKey
     replica_keys: list[SigningKey]
     beacon: BeaconChain
+    # The `RunDirectory` of a successor, which holds what it inherits.
+    directory: object = None
+
+    def open_initial_files(self, aggregator_name):
+        """Return None if the program gives the initial weights."""
+        if self.directory is None:
+            return None
+        node = self.directory.get_node_directory(aggregator_name)
+        paths = node.get_initial_weights_path, node.get_initial_optimizer_path
+        return InitialStateFiles(self.run.manifest, *paths)
 
     def get_participant_key(self, index):
         return derive_key("participant", index)

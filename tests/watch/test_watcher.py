@@ -35,7 +35,7 @@ from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.disk import MemoryDisk
 from tests.simulation.loop import wait_until
 from tests.simulation.patching import replace_attribute
-from tests.simulation.witness import SimulatedWitness, serve_optimizer_states
+from tests.simulation.witness import SimulatedWitness
 from tests.support.runs import derive_key
 
 FULL_AUDITS = AuditPolicy(sample_ppm=MILLION)
@@ -44,7 +44,7 @@ NO_AUDITS = replace(SAMPLE_ONLY, sample_ppm=0)
 
 def build_cluster(last_round=4, audit=FULL_AUDITS, **fields):
     cluster = create_cluster(policy_type=PolicyV2, last_round=last_round, audit=audit, **fields)
-    serve_optimizer_states(cluster)
+    cluster.serves_optimizer = True
     return cluster
 
 

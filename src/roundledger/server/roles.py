@@ -47,6 +47,19 @@ def _read_parent_closing(directory: NodeDirectory, run: Run) -> Signed[ClosingSt
     return read_closing_file(path) if run.manifest.parent and path.exists() else None
 
 
+def add_inheritance(context: NodeContext, directory: NodeDirectory) -> NodeContext:
+    """Return a replica's `context` with what `directory` holds of the run's ancestors."""
+    invites = _read_own_invites(directory, context.run)
+    return replace(
+        context,
+        inherited_invites=invites or {},
+        lacks_invites_file=invites is None,
+        parent_closing=_read_parent_closing(directory, context.run),
+        ancestor_closings=read_ancestor_closings(directory.path),
+        initial_orders=directory.read_initial_orders(context.run),
+    )
+
+
 def _connect_url(url: str, owner_key: PublicKey) -> HttpTransport:
     return HttpTransport({url: url}, ServerTrust(owner_key, system_roots=True))
 
@@ -58,16 +71,7 @@ def build_node(directory: NodeDirectory, config: NodeConfig, context: NodeContex
             from roundledger.server.replica.node import Replica
 
             keys, beacons = directory.read_replica_keys(), directory.read_beacons()
-            invites = _read_own_invites(directory, context.run)
-            context = replace(
-                context,
-                inherited_invites=invites or {},
-                lacks_invites_file=invites is None,
-                parent_closing=_read_parent_closing(directory, context.run),
-                ancestor_closings=read_ancestor_closings(directory.path),
-                connect_url=_connect_url,
-            )
-            context = replace(context, initial_orders=directory.read_initial_orders(context.run))
+            context = replace(add_inheritance(context, directory), connect_url=_connect_url)
             replica = Replica(context, config.settings.replica, keys, beacons)
             store_beacon = partial(directory.add_beacon, is_delivered=True)
             delivery = BeaconDeliveryService(context, beacons, store_beacon)

@@ -5,6 +5,8 @@ import copy
 from roundledger.protocol.amendments import NO_AMENDMENTS
 from roundledger.protocol.audits import get_claimed_result
 from roundledger.protocol.digests import hash_object
+from roundledger.protocol.groups import format_aggregator_names
+from roundledger.training.aggregation import build_initial_state
 from roundledger.training.execution import Execution
 from roundledger.training.registry import load_program
 from roundledger.training.sequential import SequentialRun
@@ -12,11 +14,21 @@ from tests.simulation.added_data import join_datasets
 from tests.simulation.checkers import require_condition
 
 
+def _read_states(keyed_run):
+    """Return those that a successor inherits, which are verified against its manifest."""
+    manifest = keyed_run.run.manifest
+    return keyed_run.directory and [
+        build_initial_state(manifest.recipe, keyed_run.open_initial_files(names[0])(index))
+        for index, names in enumerate(map(format_aggregator_names, manifest.stripe_groups))
+    ]
+
+
 class Oracle:
     def __init__(self, keyed_run):
         self._run = keyed_run.run
         # The current lineage, by round number.
-        self.lineage = [SequentialRun(self._run.manifest.recipe, join_datasets(keyed_run.text))]
+        recipe, dataset = self._run.manifest.recipe, join_datasets(keyed_run.text)
+        self.lineage = [SequentialRun(recipe, dataset, initial_states=_read_states(keyed_run))]
         # By the number of the following round and the weights digest.
         self._bases = {(1, self.lineage[0].weights.digest): self.lineage[0]}
         self._results = {}
