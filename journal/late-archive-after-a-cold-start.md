@@ -11,22 +11,22 @@ Two rules conflict here: a failed answer leads to no signature, and no run waits
 
 | Option | Verdict |
 |---|---|
-| A longer timeout | Any longer outage still certifies second checkpoints, which nothing undoes |
 | Start no aggregator before the archive answers | It also stops training, reads and orders, and so does any restart during an outage |
 | Hold finality whenever a majority of a group has restarted unchecked | A rolling restart during an outage would stop finality, although the replicas know that they are no copies |
 | Tell a power cut by its short duration | It needs wall clocks, which a snapshot can restore too |
-| **After a cold start of all nodes, hold only finality, until the archive answers or the owner orders `continue`** | Chosen. The owner bounds the wait, and is no outsider |
+| After a cold start of all nodes, hold only finality, until the archive answers or the owner orders `continue` | Built first, and withdrawn in review. An unattended run stopped for good, and the simulator passed only once it sent that order |
+| **The same, for at most `history_bound` round lengths and at least a minute** | Chosen. Rounds can go on for that long anyway, so a dead archive costs a real run almost no goodput |
 
 ## Fix
 
-- Each report says whether the aggregator has yet to check its archive. The leader *confirms* the history once a majority of each group has checked, or when it applies `continue`. Until then, finality waits with the code `archive`.
+- Each report says whether the aggregator has yet to check its archive. The leader *confirms* the history once a majority of each group has checked, when it applies `continue`, or at the end of the wait. Until then, finality waits with the code `archive`.
 - The confirmation lives only in memory, because a disk would keep it in a snapshot. Replicas pass it on with their process nonces, and aggregators get it with a report's reply. One surviving process proves nothing, so it counts
   only on enough replicas to meet every majority, or on a majority of each group. Restarts of one role or one machine at a time therefore wait for nothing.
 - A first start waits too, because a machine image from before it is also a snapshot.
 - `/v1/restore` shows the order's nonce as `archive_nonce`. With `nonce`, `restore` would have taken the live ledger for stopped, and closed it.
 
-**Cost.** If the archive is down at a cold start, nothing becomes final without the owner, and new rounds stop at `history_bound`. With a prompt archive, nothing waits longer than before.
-A snapshot still takes orders and commits rounds while the archive is silent, and a wrong `continue` still forks the run.
+**Cost.** If the archive is down at a cold start, nothing becomes final for 24 minutes with rounds of 90 s and the default bound. With a prompt archive, nothing waits longer than before.
 
-**Tests.** `tests/aggregator/test_snapshots_of_all_machines.py`. Two tests stated the former rule that an archive never delays finality. That of a power cut now requires that rounds commit, that status names the archive, and that its answer
-or the order ends the wait. The simulator's lasting outage of the archive gets that order only if finality has not resumed since the last start of a node, and fails otherwise.
+**What has no fix.** A snapshot whose archive is silent for that whole time still forks the run, as does a wrong `continue`. It also takes orders and commits rounds during the wait.
+
+**Tests.** `tests/aggregator/test_snapshots_of_all_machines.py`, where an outage of 90 s is the expected failure. `test_power_cut_needs_no_order_and_no_archive` allows the new minute: its former 30 s were the very outage in which a snapshot must finalize nothing.

@@ -51,7 +51,22 @@ def list_codes(cluster, name):
     return [item.code for item in problems]
 
 
-@pytest.mark.parametrize("outage_seconds", [0, 3, 30])
+@pytest.mark.parametrize(
+    "outage_seconds",
+    [
+        0,
+        3,
+        30,
+        pytest.param(
+            90,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="It equals a power cut and a lost archive",
+            ),
+        ),
+    ],
+)
 def test_ledger_behind_the_archive_finalizes_nothing(outage_seconds):
     run = RestorableRun(round_ms=1_000, window_ms=500)
     cluster = run.cluster
@@ -125,6 +140,25 @@ def test_after_a_power_cut_only_finality_waits_for_the_archive_or_the_owner(is_c
                 await continue_without_archive(run, sequence_number=3)
                 await wait_for_final_rounds(cluster)
         await wait_for_final_rounds(cluster)
+        await asyncio.sleep(10)
+        assert not any(list_codes(cluster, name) for name in AGGREGATOR_NAMES)
+
+    cluster.loop.run(run_scenario())
+
+
+def test_power_cut_needs_no_order_and_no_archive():
+    run = RestorableRun(round_ms=1_000, window_ms=500)
+    cluster = run.cluster
+
+    async def run_scenario():
+        await start_with_snapshot(run)
+        run.take_backup()
+        final_round = cluster.observer.state.final_round
+        run.restore_backup()
+        with cluster.archive.fail_requests(cluster.create_random()):
+            await asyncio.sleep(60)  # The promised bound of the wait `archive` for such rounds.
+            await cluster.wait_for_state(lambda state: state.final_round > final_round + 3, 30_000)
+            await run.submit_order(orders.Pause())
         await asyncio.sleep(10)
         assert not any(list_codes(cluster, name) for name in AGGREGATOR_NAMES)
 

@@ -1,13 +1,11 @@
 """Whole runs on copies of their disks: a move, and the restore of an old backup."""
 
 import asyncio
-from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.restores import GET_RESTORE
 from roundledger.protocol.orders import ContinueInPlace, RestoreId
-from roundledger.protocol.replies import InvalidRequestError
 from roundledger.server.aggregator.store.archive import decode_checked
 from roundledger.server.aggregator.store.final_index import FinalIndex
 from roundledger.server.ledger_identity.markers import LOSS_MARKER_NAME, STAMP_FILE_NAME
@@ -70,37 +68,6 @@ async def move_run(simulation):
     require_condition(is_held, "restore", "the copies went on without the owner's order")
     await simulation.submit_order(ContinueInPlace(RestoreId(nonce=reply.nonce)))
     simulation.monitor.counts["move"] += 1
-
-
-@contextmanager
-def continue_without_archive(simulation):
-    """Act as the owner if the archive has failed since a cold start. No other wait is excused."""
-
-    def is_waiting():
-        name = simulation.find_leader()
-        planner = name and simulation.nodes[name]._leader._planner
-        return planner and planner.finality_blocker and planner.finality_blocker.code == "archive"
-
-    async def submit_orders():
-        while True:
-            await asyncio.sleep(OBSERVATION_SECONDS / 2)
-            if is_waiting():
-                # A `Finalize` that was logged before the start can commit after it.
-                is_cold = (
-                    simulation.monitor.state.final_round <= simulation.final_round_at_start + 1
-                )
-                require_condition(is_cold, "progress", "a running ledger awaits the archive")
-                session = simulation.create_session("owner")
-                if nonce := (await session.call_replica(GET_RESTORE, Read())).archive_nonce:
-                    # A restart of a replica changes the nonce.
-                    with suppress(InvalidRequestError):
-                        await simulation.submit_order(ContinueInPlace(RestoreId(nonce=nonce)))
-
-    task = simulation.loop.create_process("owner").start(submit_orders())
-    try:
-        yield
-    finally:
-        task.cancel()
 
 
 def _has_joined(backup, name):

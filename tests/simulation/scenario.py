@@ -15,7 +15,6 @@ from tests.simulation.faults import FAULTS, TRIGGER_COMMANDS, disable_minority
 from tests.simulation.features import draw_feature
 from tests.simulation.injector import FaultInjector
 from tests.simulation.levels import LEVEL_FAULTS, count_upper_work, draw_levels, enable_levels
-from tests.simulation.restores import continue_without_archive
 from tests.simulation.simulation import Simulation
 from tests.simulation.successors import isolate_owner, start_successor
 from tests.simulation.witness import WitnessScenario
@@ -113,7 +112,6 @@ class Scenario:
             if simulation.configuration.archive_sync_delay_ms and random.random() < 0.5:
                 self._injector.record_fault("progress_despite_archive_outage")
                 lasting_faults.enter_context(simulation.archive.fail_requests(random))
-                lasting_faults.enter_context(continue_without_archive(simulation))
             if not simulation.monitor.state.is_run_complete:  # A hand-over has ended it.
                 await simulation.check_progress()
         await simulation.check_completion()

@@ -90,8 +90,6 @@ class Simulation(SimulatedCluster):
             self.backup_archive = SimulatedArchive(self.loop, configuration.archive_sync_delay_ms)
         plans = list(enumerate(configuration.participants))
         self.monitor = Monitor(self, {index for index, plan in plans if plan.is_honest})
-        # The last final round at the latest start of any node.
-        self.final_round_at_start = 0
         watch_backups(self)
         attach_mirror(self)
         if (gateway_count := self.replica_settings.gateway_count) is None:
@@ -185,7 +183,6 @@ class Simulation(SimulatedCluster):
             resources = self.participants_by_name[name].resources
             resources.certificate_store = self.certificate_stores[name]
             return
-        self.final_round_at_start = self.monitor.state.final_round
         try:
             self.start_node(name)
         except Exception as error:

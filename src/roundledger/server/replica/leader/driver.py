@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections import defaultdict
 from collections.abc import Collection, Sequence
 from contextlib import suppress
@@ -56,6 +57,8 @@ from roundledger.server.replica.state.state_checks import StateChecker
 
 # From this size on, the followers serve the polls and passes of all participants.
 MIN_SHEDDING_HOST_COUNT = 1_000
+# After a cold start, finality waits this long for a silent archive, or as long as rounds can go on.
+MIN_ARCHIVE_WAIT_MS = 60_000
 # It exceeds a client's longest backoff, and the time in which it then presents its certificate.
 MIN_FINALITY_DELAY_MS = 5_000
 # A request that was lost without a reset holds its client for 20 s more.
@@ -90,6 +93,7 @@ class Leader:
         self._signatures = signatures
         self._planner: Planner | None = None
         self._min_finality_ms: int | None = None
+        self._archive_deadline_ms = math.inf
         # Belongs to the term of `_planner`.
         self._entry_checker: EntryChecker
         # It changes when the owner adds or removes a referee.
@@ -216,7 +220,18 @@ class Leader:
     def _update_confirmation(self, planner: Planner) -> None:
         forks = self._cluster.forks
         planner.is_history_confirmed = forks.is_history_confirmed()
-        if not planner.is_history_confirmed and planner.reports.has_checked_archive():
+        if planner.is_history_confirmed:
+            return
+        now_ms, policy = get_monotonic_ms(), self._applier.state.policy
+        if self._archive_deadline_ms == math.inf and planner.reports.find_archive_blocker():
+            wait_ms = max(MIN_ARCHIVE_WAIT_MS, policy.history_bound * policy.round_ms)
+            self._archive_deadline_ms = now_ms + wait_ms
+        if planner.reports.has_checked_archive():
+            forks.confirm_history()
+        elif now_ms >= self._archive_deadline_ms:
+            logger.warning(
+                "finality continues although the archive has not answered since the start"
+            )
             forks.confirm_history()
 
     async def report_liveness(self, report: LivenessReport) -> LeaderView:

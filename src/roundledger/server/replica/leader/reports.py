@@ -98,8 +98,8 @@ class GroupReports:
         return Blocker(
             "archive",
             "all nodes have started, perhaps on snapshots, and the archive has not shown that it "
-            "lacks later rounds. Make it answer or, if the data directories are the run's latest, "
-            "run `roundledger continue`",
+            "lacks later rounds. The wait ends when it answers, with `roundledger continue`, or "
+            "after history_bound round lengths and at least a minute",
         )
 
     def find_results(self, seal_index: int) -> tuple[StripeResult, ...] | None:
