@@ -12,6 +12,7 @@ from roundledger.protocol import entries
 from roundledger.protocol.audits import Challenge, get_claimed_result
 from roundledger.protocol.contributions import Header, hash_header
 from roundledger.protocol.evidence import Verdict
+from roundledger.protocol.games import OpenLateGame
 from roundledger.protocol.history import Advisory
 
 
@@ -34,6 +35,9 @@ class VerdictRules:
         required: set[int] = set()
         disproved: set[int] = set()
         match command:
+            case OpenLateGame(challenge):
+                key = (challenge.body.header.body, challenge.body.challenger_index)
+                timeline.challenge_indexes.setdefault(key, log_index)
             case entries.OpenDispute(challenge) | entries.ConfirmChallenge(challenge):
                 header = challenge.body.header.body
                 key = (header, challenge.body.challenger_index)
