@@ -4,12 +4,14 @@ import asyncio
 
 import pytest
 
+from roundledger.protocol.replies import RequestError
 from roundledger.server.aggregator.repair import compaction
 from roundledger.server.aggregator.store.round_inventory import read_inventory
 from tests.aggregator.cluster import create_archive, run_simulated
 from tests.aggregator.test_archive_losses import refuse_reexecutions
 from tests.aggregator.test_moves import MovingCluster, allow_moves  # noqa: F401
 from tests.simulation.loop import wait_until
+from tests.support.known_issues import expect_failure
 
 
 class LossyCluster(MovingCluster):
@@ -87,3 +89,21 @@ async def test_a_move_waits_for_the_answer_of_its_source_about_a_lost_round():
     cluster.disks[0].wipe()
     cluster.start_node(0)
     await cluster.finish_moves()
+
+
+@expect_failure("the source's disk may have the round")
+@run_simulated
+async def test_a_move_ends_without_its_dead_source_although_a_round_is_lost():
+    cluster = await lose_round("all_updates")
+    cluster.crash_node(0)
+    cluster.place_stripes((3, 1, 2))
+    await asyncio.sleep(600)
+    assert not cluster.get_progress().missing_round_count
+
+
+@expect_failure("nothing can compute a fake again", RequestError)
+@run_simulated
+async def test_a_group_without_an_archive_serves_a_missed_fake_that_every_member_has_lost():
+    cluster = await lose_round("all_files")
+    await asyncio.sleep(600)
+    await cluster.check_updates(0, 1)

@@ -35,6 +35,7 @@ from tests.network.support import (
     start_http,
     wait_until,
 )
+from tests.support.known_issues import expect_failure
 
 OBJECT_PATH = f"/v1/dataset/{DIGEST.hex()}/1"
 ETAG = f'"{DIGEST.hex()}"'
@@ -268,6 +269,17 @@ def test_client_accepts_a_cache_that_ignores_the_range(prefix):
             read = DatasetRead(DIGEST, 0, offset=2, max_bytes=3)
             reply = await transport.call("node", GET_DATASET_CHUNK, read, timeout_ms=TIMEOUT_MS)
             assert (reply.data, reply.total_bytes) == (b"234", 10)
+
+    asyncio.run(scenario())
+
+
+@expect_failure("the transport does not know the object's size", pytest.fail.Exception)
+def test_client_refuses_a_caches_reply_that_exceeds_any_chunk_of_the_run():
+    async def scenario():
+        async with start_fixed_server(200, "Age: 1", bytes(8 * 2**20)) as (transport, _):
+            read = DatasetRead(DIGEST, 0, offset=2, max_bytes=3)
+            with pytest.raises(UnavailableError):
+                await transport.call("node", GET_DATASET_CHUNK, read, timeout_ms=TIMEOUT_MS)
 
     asyncio.run(scenario())
 

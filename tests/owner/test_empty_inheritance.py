@@ -8,6 +8,7 @@ from roundledger.protocol.api.ownership import CLAIM_INVITE, ClaimRequest, Invit
 from roundledger.protocol.replies import InvalidRequestError, RequestError, UnavailableError
 from tests.owner.test_hand_over import old  # noqa: F401
 from tests.support.commands import run_json, start_cluster
+from tests.support.known_issues import expect_failure
 from tests.support.runs import derive_key
 
 
@@ -31,3 +32,12 @@ def test_successor_without_inherited_keys_refuses_a_claim(old, tmp_path):  # noq
     assert isinstance(send_claim(successor_path), InvalidRequestError)
     (successor_path / "nodes/replica-0/keys/invites.bin").unlink()
     assert isinstance(send_claim(successor_path), UnavailableError)
+
+
+@expect_failure("a refusal is final, and another replica may have the file")
+def test_successor_of_an_earlier_release_without_keys_refuses_a_claim(old, tmp_path):  # noqa: F811
+    run_json("revoke", old, 0)
+    run_json("hand-over", old, successor_path := tmp_path / "new")
+    for path in successor_path.rglob("invites.bin"):  # Release 0.4.0 wrote none.
+        path.unlink()
+    assert isinstance(send_claim(successor_path), InvalidRequestError)

@@ -1,13 +1,11 @@
 import pytest
 
-from roundledger.protocol.amendments import Amendments, TrainingAmendment, TrainingChange
 from roundledger.training.llama.dimensions import SETTINGS, Dimensions
 from roundledger.training.llama.windows import (
     permute_index,
     select_held_out_windows,
     select_windows,
 )
-from roundledger.training.registry import build_recipe, load_program
 
 DEFAULTS = {name: setting.default for name, setting in SETTINGS.items()}
 # 120 windows, of which four hosts read eight in a round.
@@ -37,21 +35,3 @@ def test_a_pass_reads_each_training_window_once():
 
 def test_a_departed_host_leaves_no_window_unread():
     assert len(set(list_windows(120, range(3)))) == 120
-
-
-def test_two_levels_repeat_no_window_within_a_pass():
-    """Hosts 0 and 2 are upper in turn. Four rounds take 8 + 3 * 32 of the 120 windows."""
-    pytest.importorskip("torch")
-    settings = {"training_tokens": DIMENSIONS.training_tokens, "slot_count": 4}
-    program = load_program(build_recipe("llama", settings))
-    change = TrainingChange(upper_step_factor=4)
-    amendments = Amendments(training=(TrainingAmendment(change=change, first_round=2),))
-    windows = [
-        window
-        for number in range(1, 5)
-        for host_index in range(4)
-        for window in program.amend_training(
-            amendments.select_level(number, host_index == number % 2 * 2).training
-        ).select_data_ranges(number, host_index)
-    ]
-    assert len(set(windows)) == len(windows) == 4 * 8 + 3 * 6

@@ -17,9 +17,12 @@ from tests.client.scenarios import (
     start_auditors,
     wait_for_completion,
 )
+from tests.support.known_issues import expect_failure
 
 
-def test_export_replays_after_a_group_has_lost_the_base_of_a_verdict(tmp_path):
+@pytest.fixture(scope="module")
+def lost_base_report(tmp_path_factory):
+    tmp_path = tmp_path_factory.mktemp("export")
     cluster = create_cluster(
         recipe=build_decoder_recipe(), policy_type=PolicyV2, start_host_count=3, last_round=3
     )
@@ -41,7 +44,16 @@ def test_export_replays_after_a_group_has_lost_the_base_of_a_verdict(tmp_path):
             await export_run(cluster.create_session("user"), cluster.run, tmp_path)
 
     cluster.loop.run(run_scenario())
-    report = replay_export(tmp_path, reexecute=True)
+    return replay_export(tmp_path, reexecute=True)
+
+
+@expect_failure("nothing reproduces the base of that verdict")
+def test_replay_repeats_a_verdict_on_a_lost_abandoned_base(lost_base_report):
+    assert not lost_base_report.unchecked_verdict_slots
+
+
+def test_export_replays_after_a_group_has_lost_the_base_of_a_verdict(lost_base_report):
+    report = lost_base_report
     assert report.final_rounds == 3 and report.unchecked_verdict_slots
     assert all(slot.round_number > 1 for slot in report.unchecked_verdict_slots)
 

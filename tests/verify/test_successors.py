@@ -16,6 +16,7 @@ from roundledger.verify.downloads import fetch_verified_certificate
 from roundledger.verify.evidence.certificates import verify_handover
 from roundledger.verify.evidence.findings import verify_file
 from tests.client.scenarios import create_cluster, start_auditors, wait_for_completion
+from tests.support.known_issues import expect_failure
 from tests.support.runs import derive_key
 from tests.verify.conftest import FinishedRun
 
@@ -51,6 +52,11 @@ def refuse_connections(monkeypatch):
 def test_unreachable_successor_fails_the_fetch(ended_run, tmp_path):
     with pytest.raises(UnavailableError, match=r"successor\.invalid.*--round 1"):
         ended_run.query_cluster(fetch_checkpoint, tmp_path, Selection())
+
+
+@expect_failure("a successor that has not started looks like an unreachable one", UnavailableError)
+def test_latest_checkpoint_is_fetched_before_the_successor_starts(ended_run, tmp_path):
+    ended_run.query_cluster(fetch_checkpoint, tmp_path, Selection())
 
 
 @pytest.mark.parametrize("selection", [Selection(1), Selection(skip_freshness=True)])

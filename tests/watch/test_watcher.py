@@ -437,8 +437,9 @@ def test_false_report_logs_nothing_and_suspends_its_address(monkeypatch):
         unknown = replace(items[0].headers[0], update_digest=bytes(32))
         taken = [await report_header(item) for item in (unknown, *items[0].headers)]
         assert taken == [True, True, False]
-        await asyncio.sleep(3 * ROUND_MS / 1000)
-        assert await report_header(items[1].headers[0])
+        await asyncio.sleep(1.5 * ROUND_MS / 1000)
+        # These follow the false report by 3.5 and 4.5 round lengths.
+        assert [await report_header(items[1].headers[0]) for _ in range(2)] == [False, True]
 
     cluster.loop.run(run_scenario())
     assert not cluster.nodes["referee-0"].collect_metrics()["roundledger_referee_verdicts_total"]
