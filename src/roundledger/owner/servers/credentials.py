@@ -87,10 +87,10 @@ def reissue_server_identity(owner: Owner, node_name: str) -> None:
     issue_server_identities(directory, authority, {node_name: _read_host(directory, node_name)})
 
 
-def rotate_beacon(owner: Owner) -> ReplaceBeacon:
-    """Give every replica a new beacon chain. Return the action that activates it."""
+def rotate_beacon(owner: Owner, replica_names: Collection[str] = ()) -> ReplaceBeacon:
+    """Give `replica_names`, by default all replicas, a new beacon chain. Return its activation."""
     beacon = build_beacon_chain(generate_seed())
-    for name in NodeRole.REPLICA.select_names(owner.directory.read_urls().urls):
+    for name in replica_names or NodeRole.REPLICA.select_names(owner.directory.read_urls().urls):
         owner.directory.get_node_directory(name).add_beacon(beacon)
     return ReplaceBeacon(beacon.commitment)
 
