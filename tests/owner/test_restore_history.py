@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from roundledger.cli.recovery_sources import OpenedSources
 from roundledger.ledger.certification import list_withdrawals
 from roundledger.ledger.related_runs.verdicts import list_verdicts
+from roundledger.owner.directory import RunDirectory
 from roundledger.owner.recovery.archive_source import download_archive_source
 from roundledger.owner.recovery.history import describe_round, recover_history, select_round
 from roundledger.owner.recovery.restore import Restoration
@@ -177,6 +178,17 @@ def test_final_round_whose_certificate_the_archive_lacks_needs_the_round_option(
     history = recover_history(script.run, [script.save_archive(certified_round=1)])
     with pytest.raises(ConfigurationError, match=r"has 2 final rounds.*--round 1 to give up"):
         select_round(history)
+
+
+@pytest.mark.parametrize("is_in_ledger", [False, True])
+def test_run_that_was_handed_over_needs_the_round_option(script, is_in_ledger):
+    if is_in_ledger:
+        script.apply_order(orders.HandOver(("https://a.example.org:7500",), False))
+    backup = script.save_backup()
+    if not is_in_ledger:
+        RunDirectory(backup.owner_path.parent).handover_marker_path.touch()
+    with pytest.raises(ConfigurationError, match=r"this run's successor.*--round 1 to give"):
+        select_round(recover_history(script.run, [backup]))
 
 
 def test_run_whose_archive_grows_is_not_closed(script):

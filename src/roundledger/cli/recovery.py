@@ -164,6 +164,8 @@ def _describe_history(history: RecoveredHistory) -> list[str]:
         "Repeat any later order in the new run. Whoever enrolled later enrolls again by itself, "
         "unless a release up to 0.3.0 issued its invite.",
     ]
+    if history.is_handed_over:
+        lines.append("The run was handed over, and no source of its successor is read.")
     if history.lost_order_count:
         lines.append(f"Later orders that are taken from owner/: {history.lost_order_count}.")
     if history.unknown_indexes:

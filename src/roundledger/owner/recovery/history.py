@@ -14,10 +14,12 @@ from roundledger.ledger.certification import (
     list_voiding_convictions,
     list_withdrawals,
 )
+from roundledger.ledger.order_effects import find_handover
 from roundledger.ledger.participants import apply_order
 from roundledger.ledger.related_runs.verdicts import list_verdicts
 from roundledger.ledger.state import LedgerState, RejectedCommandError, create_state
 from roundledger.ledger.takedowns import list_requested_rechecks
+from roundledger.owner.directory import RunDirectory
 from roundledger.owner.recovery.ledger_copies import LedgerCopy, select_ledger
 from roundledger.owner.recovery.sources import Source
 from roundledger.protocol.certificates import Finalization
@@ -58,6 +60,8 @@ class RecoveredHistory:
     unknown_indexes: set[int] = field(default_factory=set)
     # Each names a source that could not be read in full, and the cause.
     problems: list[str] = field(default_factory=list)
+    # The ledger or an `owner/` records a hand-over.
+    is_handed_over: bool = False
 
     @property
     def certificate(self) -> VerifiedCertificate:
@@ -98,6 +102,10 @@ def recover_history(run: Run, sources: Sequence[Source]) -> RecoveredHistory:
     for order in state.orders:  # Nobody has cosigned the entries after the last certificate.
         verify_signature(run.run_id, order, run.manifest.owner_key)
     _apply_lost_orders(history, [item for source in sources for item in source.orders])
+    directories = (RunDirectory(item.owner_path.parent) for item in sources if item.owner_path)
+    history.is_handed_over = bool(find_handover(state)) or any(
+        item.handover_marker_path.exists() for item in directories
+    )
     closings = [item for source in sources for item in source.list_closings()]
     statements: list[Finalization | ClosingStatement] = [*closings, *finalizations]
     advisories = chain(state.advisories, *(item.advisories for item in statements))
@@ -175,6 +183,12 @@ def select_round(history: RecoveredHistory) -> int:
             f"checkpoint with --from, or --round {last_round} to give up the later rounds"
         )
     if not (disputed_round := find_disputed_round(history.state, last_round)):
+        if history.is_handed_over:
+            raise ConfigurationError(
+                "the new run would lack every round and order of this run's successor. Restore "
+                f"that run from its own directory or backup, or pass --round {last_round} to give "
+                "it up"
+            )
         return last_round
     indexes = sorted(
         {
