@@ -23,7 +23,10 @@ groups:
         expr: max(roundledger_online_auditors) < max(max_over_time(roundledger_online_auditors[1h])) / 2
         for: 5m
       - alert: AuditsLimitThePace
-        expr: max(roundledger_backlog_rounds / roundledger_backlog_bound_rounds) > 0.75
+        # Repeated audits count only towards the history. Both counts fall whenever rounds wait.
+        expr: >-
+          max(avg_over_time(roundledger_backlog_rounds[15m]) / roundledger_backlog_bound_rounds) > 0.75
+          or max(avg_over_time(roundledger_non_final_rounds[15m]) / roundledger_history_bound_rounds) > 0.8
         for: 15m
       - alert: FakeInFinalRound
         expr: >-

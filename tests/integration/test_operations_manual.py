@@ -26,17 +26,39 @@ from tests.support.runs import TEST_TEXT
     ],
 )
 def test_new_advisory_alerts_without_a_sample_from_an_hour_ago(
-    tmp_path, pytestconfig, samples, runs, evaluation_time, is_firing
+    tmp_path, samples, runs, evaluation_time, is_firing
 ):
-    expectation = {"eval_time": evaluation_time, "alertname": "FakeInFinalRound"}
     series = {f'roundledger_run_info{{run_id="{index}"}}': item for index, item in enumerate(runs)}
     series["roundledger_advisories_total"] = samples
+    check_alert(tmp_path, "FakeInFinalRound", series, evaluation_time, is_firing)
+
+
+@pytest.mark.parametrize(
+    ("backlogs", "histories", "is_firing"),
+    [
+        ("1 2 3 1 ", "16 15 12 15 ", True),
+        ("8 8 6 7 ", "9 9 8 8 ", True),
+        ("1 2 3 1 ", "9 10 11 9 ", False),
+    ],
+)
+def test_pace_alert_fires_near_either_bound(tmp_path, backlogs, histories, is_firing):
+    series = {
+        "roundledger_backlog_rounds": backlogs * 10,
+        "roundledger_backlog_bound_rounds": "8x40",
+        "roundledger_non_final_rounds": histories * 10,
+        "roundledger_history_bound_rounds": "16x40",
+    }
+    check_alert(tmp_path, "AuditsLimitThePace", series, "39m", is_firing)
+
+
+def check_alert(tmp_path, alert_name, series, evaluation_time, is_firing):
+    expectation = {"eval_time": evaluation_time, "alertname": alert_name}
     case = {
         "interval": "1m",
-        "input_series": [{"series": name, "values": values} for name, values in series.items()],
+        "input_series": [{"series": name, "values": text.strip()} for name, text in series.items()],
         "alert_rule_test": [expectation | {"exp_alerts": [{}] * is_firing}],
     }
-    rule_files = [str(pytestconfig.rootpath / "docs/alerts.yml")]
+    rule_files = [str(ROOT / "docs/alerts.yml")]
     (tmp_path / "test.json").write_text(json.dumps({"rule_files": rule_files, "tests": [case]}))
     subprocess.run(["promtool", "test", "rules", tmp_path / "test.json"], check=True)
 

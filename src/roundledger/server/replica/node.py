@@ -232,6 +232,7 @@ class Replica:
             **{name: value for name, value in optional.items() if isinstance(value, int | float)},
             "roundledger_lapsed_auditors": len(self.state.audits.pool.lapsed),
             "roundledger_backlog_bound_rounds": self.state.policy.backlog_bound,
+            "roundledger_history_bound_rounds": self.state.policy.history_bound,
             "roundledger_replica_is_serving": status.is_serving,
             "roundledger_replica_is_leader": self.log.is_leader,
             "roundledger_replica_term": self.log.term,
