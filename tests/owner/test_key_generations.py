@@ -105,3 +105,13 @@ def test_rotation_exceeds_the_generation_that_a_client_names(owners):
     directory, lost_generation = owners[1].directory, time.time_ns() // 10**6 + 86_400_000
     run_json("amend", "keys", directory.path, "aggregator-0", "--after-generation", lost_generation)
     assert read_key_generation(directory) > lost_generation
+
+
+def test_rotation_in_an_outdated_copy_includes_the_added_nodes(owners):
+    directory, copy = (owner.directory for owner in owners)
+    with start_cluster(directory.path):
+        directory.read_urls().write(copy.urls_path)
+        run_json("amend", "add-referee", directory.path)
+        run_json("servers", "add", directory.path, "aggregator")
+        run_json("amend", "keys", copy.path, "aggregator-0")
+    assert {"referee-1", "aggregator-1"} <= read_peer_certificates(copy).keys()

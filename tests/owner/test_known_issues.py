@@ -1,10 +1,6 @@
 """Open bugs of the owner's commands. Each test asserts what the product lacks."""
 
-import shutil
-
 from roundledger.client.enrollment.invitation import decode_token
-from roundledger.owner.directory import RunDirectory
-from roundledger.owner.servers.credentials import read_peer_certificates
 from roundledger.protocol.orders import ExcludeData
 from tests.owner import test_hand_over
 from tests.owner.test_hand_over import DOCUMENT
@@ -37,15 +33,3 @@ def test_invite_has_an_address_that_outlasts_the_removal_of_its_replicas(tmp_pat
     url_count = payload.count(b"://")
     check_precondition(url_count, "the token has the replica's URL")
     assert url_count > 1
-
-
-@expect_failure("the command does not ask the ledger for its nodes")
-def test_rotation_in_an_outdated_copy_includes_an_added_node_or_fails(tmp_path):
-    create_small_run(path := tmp_path / "run", replica_count=1)
-    copy = shutil.copytree(path, tmp_path / "copy")
-    with start_cluster(path):
-        RunDirectory(path).read_urls().write(RunDirectory(copy).urls_path)
-        check_precondition(not run_command("status", copy).returncode, "the copy reaches the run")
-        run_json("amend", "add-referee", path)
-        result = run_command("amend", "keys", copy, "aggregator-0")
-    assert result.returncode or "referee-1" in read_peer_certificates(RunDirectory(copy))

@@ -159,17 +159,25 @@ def replace_node_keys(
     as_json: JsonOption = False,
 ) -> None:
     """Replace the keys of a node whose directory leaked, and name the secrets that remain."""
+    import asyncio
+
     from roundledger.owner.ordering.signing import Owner
     from roundledger.owner.servers.credentials import (
         list_kept_secrets,
         read_key_generation,
         rotate_node_keys,
     )
+    from roundledger.owner.servers.nodes import synchronize_if_serving
 
     owner = Owner(directory)
     if output is None and node.startswith("replica-"):
         raise ConfigurationError(f"the keys of {node} need --output FILE for their orders")
     prepare_signing(owner, output)
+    if not asyncio.run(synchronize_if_serving(owner.directory)):
+        print_notes(
+            "Not checked: that urls.toml lists every node, because no replica serves. A node that "
+            "it lacks is locked out until you repeat this command."
+        )
     with owner.lock_files():
         actions = rotate_node_keys(owner, node, after_generation)
         generation = read_key_generation(owner.directory)

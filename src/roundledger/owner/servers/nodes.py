@@ -9,6 +9,7 @@ from roundledger.network.http_transport import HttpTransport
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.ordering.orders import fetch_orders, issue_actions
 from roundledger.owner.ordering.signing import Owner
+from roundledger.owner.requests import fetch_best_status, open_session
 from roundledger.owner.servers.node_directories import create_node, is_same_location
 from roundledger.owner.servers.referees import record_membership
 from roundledger.owner.servers.replica_changes import ReplicaChanger
@@ -16,6 +17,7 @@ from roundledger.protocol.manifest import Run
 from roundledger.protocol.node_set import NodeSet, create_node_set, merge_node_orders
 from roundledger.protocol.nodes import AddNode, NodeRecord
 from roundledger.protocol.orders import Action, Order
+from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import Signed
 from roundledger.server.ledger_identity.markers import read_origin_marker, write_floor
@@ -45,6 +47,18 @@ async def synchronize_nodes(session: Session, directory: RunDirectory) -> NodeSe
         transport.add_node_urls({name: urls[name] for name in urls.keys() - transport.node_urls})
     session.replica_names = nodes.voter_names
     return nodes
+
+
+async def synchronize_if_serving(directory: RunDirectory) -> bool:
+    """Return whether a replica serves. It does not retry, because the caller may be offline."""
+    try:
+        is_serving = (await fetch_best_status(directory)).is_serving
+    except UnavailableError:
+        return False
+    if is_serving:
+        async with open_session(directory) as session:
+            await synchronize_nodes(session, directory)
+    return is_serving
 
 
 def record_floor(directory: RunDirectory, floor: int) -> None:
