@@ -4,8 +4,9 @@
 
 **Cause.** The referee took an audit only once the ledger gave it up, or if at most 5% of a round's sample was pending. Those rules keep thousands of audits from a referee that has urgent work, but they also applied to one without any.
 
-**Fix.** One audit timeout after the oldest round's window, the referee runs those of its audits that have timed out or have no auditor, below every other case. The ledger already accepts such a verdict, so no rule changes.
+**Fix.** Three audit timeouts after the oldest round's window, the referee runs those of its audits that have timed out or have no auditor, below every other case. The ledger already accepts such a verdict, so no rule changes.
 It lists two at a time: a longer queue would use the workers, which a dispute cannot suspend. Audits that only wait in a busy auditor's queue are not taken.
+The first version waited one timeout, and so took work from auditors that had paused for three rounds.
 
 **Cost and limit.** The referee is busy while auditors are silent. It executes only a few contributions per round, so a large fleet without auditors still waits.
 

@@ -11,6 +11,7 @@ from roundledger.planning.audits.targets import REFEREE_AUDIT_CAPACITY
 from roundledger.protocol.entries import Tick
 from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage, Policy, PolicyV2
 from roundledger.protocol.orders import Revoke
+from roundledger.server.referee import cases
 from tests.audits.script import AuditScript
 from tests.client.scenarios import create_cluster
 from tests.ledger.script import ROUND_MS
@@ -53,7 +54,10 @@ def test_key_of_both_roles_that_only_audits_gets_audits():
 @pytest.mark.parametrize("policy_type", [Policy, PolicyV2])
 @pytest.mark.parametrize("sample_ppm", [MILLION, 1])
 @pytest.mark.parametrize("auditor_kind", ["offline", "departed", "silent"])
-def test_referee_takes_over_from_auditors_that_do_not_audit(policy_type, sample_ppm, auditor_kind):
+def test_referee_takes_over_from_auditors_that_do_not_audit(
+    monkeypatch, policy_type, sample_ppm, auditor_kind
+):
+    monkeypatch.setattr(cases, "MAX_OVERDUE_CASES", 0)  # As if the referee were never idle.
     cluster = create_cluster(
         policy_type=policy_type,
         replica_count=1,

@@ -130,6 +130,18 @@ async def check_evidence_of_a_presumption(page, url, test_run):
     await page.unroute_all(behavior="ignoreErrors")
 
 
+async def check_evidence_of_a_game(page, url, test_run):
+    log_index = test_run.observer.state.convictions[EQUIVOCATOR].log_index
+    changes = {"is_game_open": True}
+    await edit_replies(page, "**/v1/evidence/*", lambda reply: reply["evidence"].update(changes))
+    await page.goto(f"{url}/#/disputes/{log_index}")
+    await expect(section := get_section(page, "Bisection")).to_contain_text("It continues")
+    game = {"outcome": "silence", "party_indexes": [2], "question": "claims", "step_index": 0}
+    changes.update(is_game_open=False, game=game | {"operation_range": [8, 16]})
+    await expect(section).to_contain_text(re.compile("did not answer.*2.*claims.*0.*8 to 15"))
+    await page.unroute_all(behavior="ignoreErrors")
+
+
 async def check_presumption_after_a_conviction(page, url, test_run):
     """A slow referee presumes the struck work false, which recomputes the rounds after round 2."""
     log_index = test_run.observer.state.convictions[EQUIVOCATOR].log_index
@@ -309,6 +321,7 @@ async def browse_run(path, check_pages):
     [
         check_evidence_against_a_convicted_key,
         check_evidence_of_a_presumption,
+        check_evidence_of_a_game,
         check_presumption_after_a_conviction,
         check_unaudited_work_of_convicted_keys,
         check_time_of_a_restored_view,

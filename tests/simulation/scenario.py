@@ -8,6 +8,7 @@ from random import Random
 from tempfile import TemporaryDirectory
 
 from roundledger.consensus.status import ReplicaState
+from roundledger.ledger.games import list_open_games
 from roundledger.protocol.nodes import parse_node_name
 from tests.simulation.archive import draw_backup_policy, list_backup_faults, provoke_evictions
 from tests.simulation.configuration import DEFAULT_RULES_NAMES, draw_configuration
@@ -115,6 +116,9 @@ class Scenario:
             if not simulation.monitor.state.is_run_complete:  # A hand-over has ended it.
                 await simulation.check_progress()
         await simulation.check_completion()
+        await simulation.wait_for_ledger(
+            lambda: not list_open_games(simulation.monitor.state), "the result of every game"
+        )
         count_upper_work(simulation.monitor)
         if self._witness:
             await self._witness.check_completion()

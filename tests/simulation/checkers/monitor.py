@@ -12,6 +12,7 @@ from roundledger.protocol import entries
 from roundledger.protocol.api.nodes import GET_COMMIT_POSITION, PROPOSE, REPORT_STRIPES
 from roundledger.protocol.api.reads import CertificateReply
 from roundledger.protocol.api.stripes import UPLOAD_STRIPE
+from roundledger.protocol.games import OpenLateGame, RecordGame
 from roundledger.protocol.replies import RequestError, UnavailableError, build_error
 from roundledger.protocol.rpc import NodeRole
 from roundledger.server.waiting import ChangeNotifier
@@ -226,6 +227,9 @@ class Monitor:
     def _count_situations(self, command):
         state, counts = self.state, self.counts
         counts["dispute"] += isinstance(command, entries.OpenDispute)
+        counts["late_game"] += isinstance(command, OpenLateGame)
+        if isinstance(command, RecordGame):
+            counts[f"game_{command.result.summary.outcome}"] += 1
         counts["presumption"] += isinstance(command, entries.PresumeFakes)
         counts["final_round"] = state.final_round
         counts["rollback"] = state.epoch

@@ -17,6 +17,8 @@ MIN_LATE_AUDITORS = 4
 MIN_SKIPPING_AUDITORS = 2
 # Of a round's sample. More pending audits show a lack of auditors, which no referee makes up for.
 MAX_LAST_AUDIT_SHARE = 0.05
+# In audit timeouts after a window: the time for an auditor and its replacements to answer.
+OVERDUE_TIMEOUT_COUNT = 3
 
 
 def list_last_audits(state: LedgerState) -> list[SignedHeader]:
@@ -37,7 +39,7 @@ def list_last_audits(state: LedgerState) -> list[SignedHeader]:
 
 
 def list_overdue_audits(state: LedgerState, max_count: int) -> list[SignedHeader]:
-    """Return audits that hold the oldest round one audit timeout after its challenge window.
+    """Return audits that hold the oldest round long after its challenge window.
 
     Each has timed out or has no auditor, so those of a fleet that is only busy are not among them.
     """
@@ -45,7 +47,7 @@ def list_overdue_audits(state: LedgerState, max_count: int) -> list[SignedHeader
     if not round_ or round_.window_start_ms is None:
         return []
     window_end_ms = round_.window_start_ms + state.get_window_ms(round_)
-    if state.time_ms < window_end_ms + state.policy.audit_timeout_ms:
+    if state.time_ms < window_end_ms + OVERDUE_TIMEOUT_COUNT * state.policy.audit_timeout_ms:
         return []
     rows = _list_required_rows(state, round_)
     offsets, assignments = table.list_assignments(rows, Status.ASSIGNED)
