@@ -27,5 +27,12 @@ The hash does not tell which line ends had a CR.
 The last costs two more passes for every text with saved hashes: for 42 MB, 1.2 to 1.4 s of CPU time instead of 0.3 to 0.6 s, and one more copy in memory.
 Whole chunks are not converted: the rule for shared text would no longer recognize them, and would refuse clean datasets.
 
-**Open.** If only the hash of a document with mixed line ends is left, n lines have 3^n forms, and a cryptographic hash gives no hint which to try. No general fix exists.
-Repeating `data exclude --document` records the new hash. That case of the last test is expected to fail.
+**Mixed line ends.** If only the hash of such a document is left, n lines have 3^n forms. This was first taken for a limit. But a fingerprint also has the hashes of 32 overlapping blocks, which cover
+63 bytes and so only a few line ends. The check now tries every form of a block at each 16th offset, since CR LF can halve the distance between two blocks, and then every form of those 63 bytes.
+A document with up to six line ends is then confirmed by its hash. A longer one refuses the successor on those 63 bytes alone, and `--skip-exclusions` accepts it.
+
+Refusing every successor until each old hash is recorded again was rejected. The owner was told to delete the documents, so the waiver would be routine.
+
+It applies only to hashes that are neither named nor of a whole chunk: documents of 0.3.0, and a dataset's last chunk. With one of those, the check took 0.7 s of CPU time more for 4.2 MB.
+It can still miss a document whose chosen 63 bytes mix over six line ends, and it does not cover `data add`. The tests are `test_any_mix_of_line_ends_matches_at_any_offset` and the last case of
+`test_an_earlier_hash_with_a_cr_matches_the_converted_text`.

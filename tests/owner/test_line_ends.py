@@ -1,5 +1,6 @@
 """Line ends hide no excluded document, also in a dataset in which an earlier release kept CR."""
 
+import random
 from types import SimpleNamespace
 
 import pytest
@@ -97,13 +98,7 @@ def test_a_range_with_a_cr_is_recognized_without_the_servers(tmp_path):
     [
         (b"\r", len(LINES)),
         (b"\r\n", len(LINES)),
-        pytest.param(
-            b"\r",
-            1,
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="the hash hides where the CR was"
-            ),
-        ),
+        (b"\r", 1),
     ],
 )
 def test_an_earlier_hash_with_a_cr_matches_the_converted_text(line_end, line_count):
@@ -111,3 +106,23 @@ def test_an_earlier_hash_with_a_cr_matches_the_converted_text(line_end, line_cou
     recipe = SimpleNamespace(shards=None)
     with pytest.raises(ExcludedDataError):
         check_fingerprints(WholeDataset(PADDING + DOCUMENT), recipe, [fingerprint])
+
+
+def check_text(text, fingerprint):
+    check_fingerprints(WholeDataset(text), SimpleNamespace(shards=None), [fingerprint])
+
+
+@pytest.mark.parametrize("line_count", [2, 3, 6, 40])
+def test_any_mix_of_line_ends_matches_at_any_offset(line_count):
+    generator = random.Random(line_count)
+    for offset in range(40):
+        lines = [generator.randbytes(generator.randrange(8, 30)).hex() for _ in range(line_count)]
+        mixed = "".join(line + generator.choice(["\n", "\r", "\r\n"]) for line in lines).strip()
+        with pytest.raises(ExcludedDataError):
+            check_text(b"%" * offset + "\n".join(lines).encode(), build_fingerprint(mixed.encode()))
+
+
+@pytest.mark.parametrize(("line_count", "is_named"), [(4, False), (40, True)])
+def test_an_edited_copy_is_accepted_if_its_hash_rules_out_the_document(line_count, is_named):
+    document = b"\n".join([bytes(range(48, 120)), *[b"aaaa"] * line_count])
+    check_text(document[:-1] + b"b", build_fingerprint(document, is_named=is_named))

@@ -19,6 +19,7 @@ from roundledger.owner.takedown.fingerprints import (
     build_fingerprint,
     find_fingerprints,
 )
+from roundledger.owner.takedown.line_ends import find_converted_copies
 from roundledger.owner.takedown.sealed_fingerprints import download_records
 from roundledger.owner.takedown.search import (
     ChunkDecoder,
@@ -113,6 +114,10 @@ def _find_stored_copies(dataset: Dataset, fingerprints: Sequence[Fingerprint]) -
             converted = WholeDataset(dataset.text.replace(b"\n", line_end))
             for item, offset in find_fingerprints(converted, fingerprints):
                 yield item, offset * len(dataset.text) // len(converted.text)
+        # Only such a release left a document unnamed. A part of a chunk recurs innocently.
+        unnamed = (item for item in fingerprints if not item.is_named)
+        documents = [item for item in unnamed if item.byte_count != dataset.spec.chunk_bytes]
+        yield from find_converted_copies(dataset.text, documents)
 
 
 @dataclass(frozen=True)
