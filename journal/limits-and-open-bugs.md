@@ -11,8 +11,6 @@ Most of the new tests were also run once without their trigger, and passed. Two 
 |---|---|---|
 | A conviction lacks its fraud proof | Only the re-execution bounds a dispute | That holds for the verdict. Let the game continue, and log its proof in an entry that holds no round |
 | A lost group cannot rebuild a round that read removed data | Any further copy is an archive | A backup is one too. `data remove` can refuse until either has those rounds, with an option for an urgent takedown |
-| A document with mixed line ends escapes a successor's check | Its hash cannot be inverted | The miss need not be silent. Refuse the successor until each earlier hash is recorded again or waived |
-| An exclusion misses an existing successor | The command prints a note | Submit it there too, or fail. A stranger's successor has no fix: whatever recognizes a short document lets anyone guess it |
 | Version 1 never rechecks a final contribution | It has no entry for a recheck | None is needed. A referee can re-execute it and log only a fake, as it does for a repair |
 | The ledger keeps a hidden name | The hash chain covers it | That holds for existing entries. New ones can hold a salted hash |
 | An excluded held-out chunk becomes training data | None | Skip its windows |

@@ -291,7 +291,7 @@ def test_hand_over_refuses_added_data_that_an_ancestor_has_excluded_since(mixed,
     second, third = run_path.with_name("second"), run_path.with_name("third")
     with start_cluster(run_path):
         run_json("hand-over", run_path, second)
-        run_json("data", "exclude", run_path, "--bytes", "1:8192-12287")
+        run_json("data", "exclude", run_path, "--bytes", "1:8192-12287", "--skip-related-runs")
         with start_cluster(second), start_volunteer(second, "next-host"):
             wait_for_status(second, lambda status: status["final_round"])
             assert (

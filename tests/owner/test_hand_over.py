@@ -12,7 +12,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from roundledger.cli.orders import issue_order, query_cluster
+from roundledger.cli.orders import query_cluster, submit_and_report
 from roundledger.client.calls.reader import Reader
 from roundledger.client.calls.session import Session
 from roundledger.network.http_transport import HttpTransport
@@ -362,7 +362,7 @@ def test_continuation_asks_the_source_of_its_checkpoint(old, new, tmp_path, monk
 
 def test_continuation_asks_the_grandparent(old, new, tmp_path):
     run_json("hand-over", old, new)
-    run_json("data", "exclude", old, "--bytes", "9000-9099")
+    run_json("data", "exclude", old, "--bytes", "9000-9099", "--skip-related-runs")
     with start_cluster(new):
         join = ("join", run_command("invite", new).stdout, "--state-directory", tmp_path / "host")
         with start_command(tmp_path / "next-host.log", *join):
@@ -560,7 +560,7 @@ def test_hand_over_asks_the_ancestors_for_exclusions(old, new, tmp_path):
     (tmp_path / "text").write_text(TEXT[20_000:])
     run_json("hand-over", old, new)
     (tmp_path / "document").write_text(DOCUMENT)
-    run_json("data", "exclude", old, "--document", tmp_path / "document")
+    run_json("data", "exclude", old, "--document", tmp_path / "document", "--skip-related-runs")
     with start_cluster(new):
         (tmp_path / "text").write_text(TEXT)
         assert_refused_before_the_end(new, tmp_path / "third", "excluded data")
@@ -650,7 +650,7 @@ def test_an_ancestor_on_a_slow_link_is_checked(old, new, tmp_path, monkeypatch):
     url, key = Owner(old).directory.read_urls().urls["replica-0"], Owner(old).key.public_key.hex()
     run_json("fetch", url, "--owner-key", key, "--output", tmp_path / "checkpoint")
     run_json("hand-over", old, new)
-    run_json("data", "exclude", old, "--bytes", "9000-9099")
+    run_json("data", "exclude", old, "--bytes", "9000-9099", "--skip-related-runs")
     original_call = HttpTransport.call
 
     async def call_over_slow_link(*arguments, timeout_ms):
@@ -701,11 +701,11 @@ def test_a_refused_exclusion_keeps_the_hashes_of_a_concurrent_one(old):
     arguments = ("data", "exclude", old, "--bytes", "9000-9099")
 
     def supersede_order(*_):
-        with mock.patch("roundledger.cli.takedowns.issue_order", issue_order):
+        with mock.patch("roundledger.cli.takedowns.submit_and_report", submit_and_report):
             run_json(*arguments)
         raise InvalidRequestError("superseded")
 
-    with mock.patch("roundledger.cli.takedowns.issue_order", supersede_order):
+    with mock.patch("roundledger.cli.takedowns.submit_and_report", supersede_order):
         assert "superseded" in run_command(*arguments).stderr
     assert any(old.glob("owner/excluded-*.bin"))
 
@@ -748,7 +748,7 @@ def test_a_document_in_an_excluded_chunk_counts_during_the_hand_over(old, new, t
     wait_for_checkpoint, results = handover.Predecessor._wait_for_checkpoint, []
 
     async def exclude_and_wait(*arguments):
-        command = "data", "exclude", old, "--bytes", "9200-9299"
+        command = "data", "exclude", old, "--bytes", "9200-9299", "--skip-related-runs"
         results.append(await asyncio.to_thread(run_command, *command))
         return await wait_for_checkpoint(*arguments)
 

@@ -136,6 +136,7 @@ def submit_and_report(
     submit_orders: Callable[[Session], Awaitable[Sequence[Signed[Order]]]],
     as_json: bool,
     fingerprints: _Fingerprints = (),
+    reports_successor: bool = True,
 ) -> None:
     from roundledger.owner.ordering.applied_orders import save_applied_orders
     from roundledger.owner.ordering.orders import describe_order
@@ -161,7 +162,7 @@ def submit_and_report(
     )
     record_membership(directory, actions)
     for action in actions:
-        report_other_runs(directory, action)
+        report_other_runs(directory, action, reports_successor)
 
 
 def _upload_fingerprints(directory: RunDirectory, fingerprints: _Fingerprints) -> None:
@@ -177,7 +178,7 @@ def _upload_fingerprints(directory: RunDirectory, fingerprints: _Fingerprints) -
         ) from error
 
 
-def report_other_runs(directory: RunDirectory, action: Action) -> None:
+def report_other_runs(directory: RunDirectory, action: Action, reports_successor: bool) -> None:
     """Call it after the order, so that either it or a concurrent `hand-over` sees the other."""
     from roundledger.owner.ordering.orders import fetch_orders
     from roundledger.protocol.orders import (
@@ -214,6 +215,8 @@ def report_other_runs(directory: RunDirectory, action: Action) -> None:
             f"This run continues run {parent.run_id.hex()}. While that run or an earlier one "
             f"is online, {advice}."
         )
+    if not reports_successor:
+        return
     try:
         orders = query_cluster(
             directory, lambda session: fetch_orders(session, directory.read_run())

@@ -5,6 +5,7 @@ from __future__ import annotations
 import re
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar
 
@@ -20,6 +21,7 @@ from roundledger.cli.orders import (
     print_notes,
     query_cluster,
     report_other_runs,
+    submit_and_report,
 )
 from roundledger.cli.output import print_report
 from roundledger.protocol.errors import ConfigurationError
@@ -118,11 +120,15 @@ def exclude_data(
     byte_ranges: _BytesOption = None,
     text_field: _TextFieldOption = None,
     output: OutputOption = None,
+    skip_related_runs: Annotated[
+        bool, typer.Option("--skip-related-runs", help="Do not exclude the data in successors.")
+    ] = False,
     is_confirmed: YesOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Keep documents out of the rounds that have not opened. This cannot be undone."""
     ranges, fingerprints = _locate_chunks(directory, documents or [], byte_ranges or [], text_field)
+    from roundledger.owner.ordering.orders import issue_actions
     from roundledger.owner.ordering.signing import Owner
     from roundledger.owner.takedown.documents import (
         DocumentRecord,
@@ -131,6 +137,7 @@ def exclude_data(
     )
     from roundledger.owner.takedown.planner import build_exclusion
     from roundledger.owner.takedown.sealed_fingerprints import seal_records
+    from roundledger.owner.takedown.successors import SuccessorExclusion
     from roundledger.protocol.replies import InvalidRequestError
 
     owner = Owner(directory)
@@ -152,21 +159,33 @@ def exclude_data(
     )
     new_paths = save_documents(owner.directory.owner_path, record)
     is_unconfirmed = any(item.body.action == action for item in owner.list_unconfirmed_orders())
+    new_ranges = ranges
     if (documents or not output) and not is_unconfirmed:
         new_ranges = _query_planner(directory, lambda planner: planner.select_new_ranges(ranges))
-        if not (new_ranges or output):
-            save_applied_ranges(owner.directory.owner_path, ranges)
-            _upload_applied_records(owner)
-            print_report({"orders": []}, "These chunks are excluded already.", as_json=as_json)
-            report_other_runs(owner.directory, action)
-            return
         action = build_exclusion(owner.run.manifest.recipe, new_ranges or ranges[:1])
-    try:
-        issue_order(directory, action, output, as_json, seal_records(owner, [record]))
-    except InvalidRequestError:  # A refusal is final, so no successor is checked for this data.
-        for path in new_paths:
-            path.unlink(missing_ok=True)
-        raise
+    sealed = seal_records(owner, [record])
+    if output:
+        issue_order(directory, action, output, as_json, sealed)
+        return
+    if new_ranges:
+        issue = partial(issue_actions, owner=owner, actions=[action])
+        try:
+            submit_and_report(owner.directory, issue, as_json, sealed, skip_related_runs)
+        except InvalidRequestError:  # A refusal is final, so no successor is checked for this data.
+            for path in new_paths:
+                path.unlink(missing_ok=True)
+            raise
+    else:
+        save_applied_ranges(owner.directory.owner_path, ranges)
+        _upload_applied_records(owner)
+        print_report({"orders": []}, "These chunks are excluded already.", as_json=as_json)
+        report_other_runs(owner.directory, action, skip_related_runs)
+    if not skip_related_runs:
+        field_name = text_field or (_read_text_field(directory) if documents else "")
+        exclusion = SuccessorExclusion(
+            owner, documents or [], field_name, named_ranges, fingerprints, print_notes
+        )
+        query_cluster(owner.directory, exclusion.exclude_in_successors)
 
 
 @app.command("discard")

@@ -48,7 +48,7 @@ def runs(tmp_path, model_path):
 def test_a_removal_waits_for_the_exclusion_in_the_other_run(runs):
     with start_nodes(runs[1]):
         for (first, second), byte_range in ((runs, "0-99"), (runs[::-1], "9000-9099")):
-            run_json("data", "exclude", first, "--bytes", byte_range)
+            run_json("data", "exclude", first, "--bytes", byte_range, "--skip-related-runs")
             assert "same dataset_url" in run_failing("data", "remove", first)
             run_json("data", "exclude", second, "--bytes", byte_range)
             for path in (first, second):
@@ -56,6 +56,6 @@ def test_a_removal_waits_for_the_exclusion_in_the_other_run(runs):
 
 
 def test_a_removal_waits_for_a_run_that_is_down(runs):
-    run_json("data", "exclude", runs[0], "--bytes", "0-99")
+    run_json("data", "exclude", runs[0], "--bytes", "0-99", "--skip-related-runs")
     assert "same dataset_url" in run_command("data", "remove", runs[0]).stderr
     run_json("data", "remove", runs[0], "--skip-related-runs")

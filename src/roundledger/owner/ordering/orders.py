@@ -24,7 +24,7 @@ from roundledger.protocol.api.ownership import GET_USED_NUMBERS, LIST_ORDERS, Or
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.order_authorization import normalize_order
-from roundledger.protocol.orders import Action, Order, Pardon, Pause, Reinstate, Resume
+from roundledger.protocol.orders import Action, HandOver, Order, Pardon, Pause, Reinstate, Resume
 from roundledger.protocol.replies import InvalidRequestError, RequestError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
 from roundledger.protocol.signatures import Signed, verify_signature
@@ -90,6 +90,12 @@ async def fetch_orders(session: Session, run: Run) -> list[Signed[Order]]:
             ).sequence_number
         orders += page
     return orders
+
+
+async def fetch_handover(session: Session, run: Run) -> HandOver | None:
+    """Return the run's latest hand-over."""
+    actions = [order.body.action for order in reversed(await fetch_orders(session, run))]
+    return next((item for item in actions if isinstance(item, HandOver)), None)
 
 
 async def _send_order(session: Session, order: Signed[Order]) -> _Refusal | None:

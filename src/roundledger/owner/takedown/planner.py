@@ -112,6 +112,8 @@ def build_exclusion(recipe: Recipe, ranges: tuple[ChunkRange, ...]) -> ExcludeDa
 class TakedownPlanner:
     def __init__(self, directory: RunDirectory, session: Session) -> None:
         self.report_note: Callable[[str], None] = lambda note: None
+        # Whether a document that the datasets lack is an error.
+        self.requires_documents = True
         # Of the documents that `locate_chunks` has searched for.
         self.fingerprints: list[Fingerprint] = []
         self._directory = directory
@@ -267,7 +269,8 @@ class TakedownPlanner:
         if self._manifest.parent and not has_erased:
             zeroed = partial(select_zeroed_ranges, dataset, list_range_indexes(excluded))
             has_erased = bool(await asyncio.to_thread(zeroed))
-        if absent and not has_erased and (occurrences or not self._manifest.parent):
+        is_required = self.requires_documents and (occurrences or not self._manifest.parent)
+        if absent and not has_erased and is_required:
             raise ConfigurationError(
                 f"{names[absent[0]]} is not in the dataset; it must match exactly"
             )

@@ -6,12 +6,11 @@ from functools import partial
 from roundledger.client.calls.connection import Connection, connect_run
 from roundledger.client.calls.session import Session
 from roundledger.client.successors.descent import is_descendant_of
-from roundledger.owner.ordering.orders import fetch_orders
+from roundledger.owner.ordering.orders import fetch_handover
 from roundledger.owner.requests import STATUS_TIMEOUT_MS
 from roundledger.owner.setup.parent import ParentRun
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.manifest import Run
-from roundledger.protocol.orders import HandOver
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.takedowns import ChunkRange, merge_exclusions, merge_ranges
 from roundledger.verify.evidence.closings import fetch_closings, find_closing
@@ -69,8 +68,7 @@ async def check_mirror_readers(
 
 
 async def _fetch_successor_urls(session: Session, run: Run) -> Sequence[str]:
-    actions = [order.body.action for order in reversed(await fetch_orders(session, run))]
-    return next((item.replica_urls for item in actions if isinstance(item, HandOver)), ())
+    return handover.replica_urls if (handover := await fetch_handover(session, run)) else ()
 
 
 async def _needs_chunks(other: Connection, recipe: Recipe, ranges: Sequence[ChunkRange]) -> bool:
