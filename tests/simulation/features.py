@@ -39,6 +39,9 @@ from tests.simulation.successors import (
 )
 from tests.simulation.workload import amend_timing
 
+# The features with a successor have a draw of their own, so other seeds keep theirs.
+SUCCESSION_SHARE = 0.08
+
 
 class Feature(NamedTuple):
     # Its share of the seeds.
@@ -170,6 +173,8 @@ FEATURES = {
 
 
 def draw_feature(seed, name=None):
+    if not name and (random := Random(f"successions-{seed}")).random() < SUCCESSION_SHARE:
+        name = random.choice([key for key, item in FEATURES.items() if item.succession_type])
     features = list(FEATURES.values())
     [drawn] = Random(f"feature-{seed}").choices(features, [item.weight for item in features])
     return FEATURES[name] if name else drawn

@@ -41,7 +41,8 @@ from tests.support.runs import KeyedRun, derive_seed
 COMMAND_TIMEOUT_MS = 1_000
 MAX_FAULT_SECONDS = 8
 # The refusals of `restore` that `--round` answers.
-ROUND_REFUSALS = "no source has a certificate after", "is open in the surviving", "has the weights"
+DISPUTE_REFUSAL = "is open in the surviving"
+ROUND_REFUSALS = DISPUTE_REFUSAL, "no source has a certificate after", "no source has the weights"
 
 
 class Succession:
@@ -208,6 +209,8 @@ class RestoreSuccession(Succession):
         self._backup_lock = asyncio.Lock()
         # Of the latest backup that succeeded, and of what survives the latest loss.
         self._report = self._loss = None
+        # Whether a later backup has started. It may store a certificate without its weights.
+        self._is_incomplete = False
 
     async def update_backup(self, timeout_seconds=None):
         """It may fail, or be interrupted, and must then leave the earlier backup usable."""
@@ -215,10 +218,12 @@ class RestoreSuccession(Succession):
         async with self._backup_lock:
             if not self.simulation.monitor.state.final_round:
                 return
+            self._is_incomplete = True
             try:
                 async with asyncio.timeout(timeout_seconds):
                     session, path = self.create_session(), self.root / "backup"
                     self._report = await write_backup(session, self.owner, path)
+                self._is_incomplete = False
             except (RequestError, TimeoutError):
                 counts["failed_backup"] += bool(self._report)
             except ConfigurationError as error:
@@ -234,6 +239,7 @@ class RestoreSuccession(Succession):
         self._loss = SimpleNamespace(
             archive=simulation.archive and _SurvivingArchive(simulation.archive, random),
             certificates=[item.certificate for item in stores if item.certificate],
+            is_incomplete=self._is_incomplete,
             log_index=len(simulation.monitor.log),
             report=self._report,
         )
@@ -277,11 +283,13 @@ class RestoreSuccession(Succession):
             require_equal(number, expected, "restore", "its round")
         except ConfigurationError as error:
             is_expected = any(phrase in str(error) for phrase in ROUND_REFUSALS)
-            has_one_source = not (loss.archive or loss.certificates)
-            is_expected &= not has_one_source or ROUND_REFUSALS[1] in str(error)
+            if not (loss.archive or loss.certificates or loss.is_incomplete):
+                is_expected = DISPUTE_REFUSAL in str(error)
             require_condition(is_expected, "restore", "it was refused: %s", error)
             monitor.counts["restore_of_the_backups_round"] += 1
-            successor = restore_round(sources[0].last_round)
+            number = max(item.round_number for item in sources[0].checkpoints)
+            require_condition(number >= loss.report.round_number, "backup", "it lost its weights")
+            successor = restore_round(number)
         has_optimizer = not any("optimizer state" in note for note in notes)
         monitor.counts["restore_with_an_older_optimizer"] += not has_optimizer
         indexes = check_successor(monitor, successor, (first_index, loss.log_index), has_optimizer)
