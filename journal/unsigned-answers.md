@@ -13,9 +13,7 @@ Each case used a proxy that repeats old replies, forwards every request with a n
 
 The last fix also gives `verify --url` the successor's statements of earlier ancestors. Before, it failed without `--closing` once a retired ancestor's servers were off.
 
-**Not changed.** A nonce in the conviction and credit notices would change records that stored proofs hold. `proof --credit` now requires a notice of the latest final round, so an old one can hide only a
-conviction since that round became final. A successor's ledger logs only the withdrawals that include the round that it continues, so a lost withdrawal of earlier rounds alone stays unknown to readers.
-Logging the others needs a new field of the certified status, because each withdrawal in it now applies to the successor. Both have an expected failure in `tests/verify/test_known_issues.py`.
+Two remainders were fixed later: [a stale credit](stale-credit-notice.md) and [the lost withdrawal of an earlier round](lost-withdrawal-of-an-earlier-round.md).
 
 **Cost.** A watcher that has caught up still makes one signed request per poll. While it catches up, it makes two per 4 MiB of entries instead of one.
 

@@ -330,3 +330,19 @@ def test_false_pass_that_a_restore_lost_is_counted_once_a_report_shows_it():
     successor.apply(parent.build_report(None))
 
     assert [(i.unaudited_count, i.false_passer_count) for i in successor.get_statuses()] == [(0, 1)]
+
+
+@pytest.mark.parametrize("revision", [2, 3])
+def test_revision_3_logs_a_withdrawal_that_omits_the_continued_round(revision):
+    parent = RunScript()
+    parent.finalize_round()
+    parent.finalize_round()
+    successor = RunScript(build_successor(parent.keyed_run, build_finalization(parent, 2)))
+    successor.finalize_round()
+    if revision == 3:
+        successor.apply(entries.ActivateRevision(3))
+    parent.apply_order(withdrawal := orders.Withdraw(1, 1, "reason", None, None))
+    successor.apply(parent.build_report(2))
+    assert successor.state.related.ancestors[0].other_withdrawals == (withdrawal,) * (revision == 3)
+    assert not successor.get_statuses()[0].withdrawals
+    successor.expect_rejection(parent.build_report(2), "already holds")

@@ -1,15 +1,22 @@
 """A closing statement stands in for the servers of a finished run."""
 
 import dataclasses
+from contextlib import contextmanager
 
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
-from roundledger.protocol.api.related_runs import GET_CLOSINGS
+from roundledger.protocol.api.related_runs import (
+    GET_CLOSINGS,
+    SUBMIT_CLOSING,
+    SUBMIT_VERDICTS,
+    ClosingRequest,
+    ReportRequest,
+)
 from roundledger.protocol.certificates import Cosignature
 from roundledger.protocol.closing import ClosingReason
 from roundledger.protocol.errors import ForkError, VerificationError
-from roundledger.protocol.manifest import ParentLink, sign_manifest
+from roundledger.protocol.manifest import ParentLink, PolicyV2, Rederivation, sign_manifest
 from roundledger.protocol.orders import Order, ReplaceReplicaKey, Withdraw
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.storage.closing_files import write_closing_file
@@ -21,7 +28,7 @@ from tests.client.scenarios import start_auditors, wait_for_completion
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.loop import SimulatedLoop
 from tests.support.commands import run_command
-from tests.support.related_runs import sign_closing
+from tests.support.related_runs import sign_closing, sign_report
 from tests.support.runs import build_test_run, derive_key
 from tests.verify.conftest import FAKE_ROUND, ROUND_COUNT, FinishedRun
 
@@ -40,11 +47,13 @@ def close_run(finished_run):
     return sign_statement
 
 
-@pytest.fixture(scope="module")
-def successor(finished_run):
-    """It continues round 2, and its parent does not answer."""
+@contextmanager
+def start_successor(finished_run, rederivation=None):
+    """It continues round 2, and its parent does not answer. `rederivation` selects version 2."""
     parent = finished_run.query_cluster(fetch_verified_certificate, 2)
     policy = replace(parent.run.manifest.policy, start_host_count=1, last_round=1)
+    if rederivation:
+        policy = PolicyV2(**asdict(policy), rederivation=rederivation)
     link = ParentLink(parent.run.run_id, 2, parent.finalization.checkpoint.compute_digest(), 0)
     keyed_run = build_test_run(policy)
     run = sign_manifest(replace(keyed_run.run.manifest, parent=link), derive_key("owner"))
@@ -59,6 +68,12 @@ def successor(finished_run):
     cluster.loop.run_until_complete(play_scenario())
     yield FinishedRun(cluster, None, None)
     cluster.loop.close()
+
+
+@pytest.fixture(scope="module")
+def successor(finished_run):
+    with start_successor(finished_run) as running:
+        yield running
 
 
 def select_with(closing, **fields):
@@ -254,3 +269,25 @@ def test_fetch_of_a_restored_run_needs_its_successor(finished_run, close_run, tm
     selection = dataclasses.replace(selection, skip_freshness=True)
     fetched = finished_run.query_cluster(fetch_checkpoint, tmp_path, selection)
     assert fetched.checks_not_run == ("newer_advisories",)
+
+
+def test_successor_shows_a_lost_withdrawal_of_an_earlier_round(finished_run, tmp_path):
+    keyed_run, findings = finished_run.cluster.keyed_run, {}
+    for number in (1, 2):
+        finished_run.query_cluster(fetch_checkpoint, tmp_path / str(number), Selection(number))
+        findings[number] = verify_file(tmp_path / str(number), finished_run.owner_key)
+    last = findings[2].certificate.finalization
+    closing = sign_closing(keyed_run, last, reason=ClosingReason.RESTORED)
+    report = sign_report(keyed_run, withdrawals=(Withdraw(1, 1, "reason", None, None),))
+
+    async def check_rounds(session, run):
+        await session.call_replica(SUBMIT_CLOSING, ClosingRequest(closing))
+        assert not (await refresh_from_successor(session, run, findings[1])).has_advisory
+        await session.call_replica(SUBMIT_VERDICTS, ReportRequest(report))
+        assert (await refresh_from_successor(session, run, findings[1])).has_advisory
+        assert not (await refresh_from_successor(session, run, findings[2])).has_advisory
+        (status,) = (await fetch_verified_certificate(session, run)).finalization.ancestors
+        assert not status.withdrawals
+
+    with start_successor(finished_run, Rederivation.SELECTIVE) as running:
+        running.query_cluster(check_rounds)

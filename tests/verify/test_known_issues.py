@@ -1,23 +1,14 @@
 """Open bugs of verification. The README lists them."""
 
 import pytest
-from msgspec.structs import replace
 
 from roundledger.harness.behaviors import CorruptOperation, PassFakes
-from roundledger.protocol.api.attestations import GET_CREDIT
-from roundledger.protocol.certificates import Cosigned
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import MILLION, AuditPolicy
-from roundledger.protocol.orders import Withdraw
-from roundledger.protocol.replies import UnavailableError
 from roundledger.verify.downloads import fetch_verified_certificate
-from roundledger.verify.evidence.findings import fetch_current_credit
 from tests.client.scenarios import create_cluster, start_auditors, wait_for_completion
-from tests.ledger.test_related_runs import RunScript, build_finalization
 from tests.referee.scenarios import ManualAuditor
 from tests.support.convictions import get_convictions
-from tests.support.related_runs import build_successor, cosign_statement
-from tests.verify.conftest import LATE_CHEATER
 from tests.verify.test_ledger_notices import replace_key, sign_again
 
 
@@ -62,29 +53,3 @@ def test_certificate_has_the_count_that_replay_of_0_1_0_requires():
 
     # That release counts every logged pass for good.
     assert cluster.loop.run(play_scenario()).finalization.lineage_reexecuted_count == 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the continued round is logged")
-def test_successor_logs_a_lost_withdrawal_of_an_earlier_round():
-    parent = RunScript()
-    parent.finalize_round()
-    parent.finalize_round()
-    successor = RunScript(build_successor(parent.keyed_run, build_finalization(parent, 2)))
-    successor.finalize_round()
-    parent.apply_order(Withdraw(1, 1, "reason", None, None))
-    successor.apply(parent.build_report(2))
-    assert successor.get_statuses()[0].withdrawals
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the notice has no nonce")
-def test_old_credit_notice_hides_no_conviction_since_the_last_final_round(finished_run):
-    keyed_run = finished_run.cluster.keyed_run
-
-    def repeat_old_notice(endpoint, request, reply):
-        if endpoint is not GET_CREDIT:
-            return reply
-        notice = replace(reply.notice.body, is_convicted=False)
-        return replace(reply, notice=Cosigned(notice, cosign_statement(keyed_run, notice)))
-
-    with pytest.raises(UnavailableError):
-        finished_run.query_mirror(repeat_old_notice, fetch_current_credit, LATE_CHEATER)

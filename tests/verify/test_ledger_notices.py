@@ -2,13 +2,15 @@
 
 import asyncio
 import shutil
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
+from roundledger.protocol.api.attestations import GET_CREDIT, GET_LEDGER_NOTICE
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.api.reads import GET_CERTIFICATE
-from roundledger.protocol.certificates import Cosignature
+from roundledger.protocol.certificates import Cosignature, Cosigned
 from roundledger.protocol.errors import ForkError
 from roundledger.protocol.history import ChainLink
 from roundledger.protocol.orders import Order, ReplaceReplicaKey
@@ -16,13 +18,18 @@ from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.verify.checkpoints.fetch import Selection, fetch_checkpoint
 from roundledger.verify.downloads import fetch_verified_certificate, refresh_certificate
 from roundledger.verify.evidence.certificates import verify_certificate
-from roundledger.verify.evidence.findings import refresh_findings, verify_evidence
+from roundledger.verify.evidence.findings import (
+    fetch_current_credit,
+    refresh_findings,
+    verify_evidence,
+)
 from roundledger.verify.evidence.proof_files import CertificateEvidence, write_proof_file
 from roundledger.verify.exporting.export import export_run
 from roundledger.verify.exporting.export_directory import open_export
 from tests.client.scenarios import create_cluster, start_auditors
+from tests.support.related_runs import cosign_statement
 from tests.support.runs import derive_key
-from tests.verify.conftest import ROUND_COUNT
+from tests.verify.conftest import LATE_CHEATER, ROUND_COUNT
 
 
 def sign_again(keyed_run, certificate, **changes):
@@ -143,3 +150,33 @@ def test_certificate_of_replaced_keys_is_refused_online():
             await refresh_certificate(session, backdated)
 
     cluster.loop.run(play_scenario())
+
+
+def test_old_credit_notice_hides_no_conviction_since_the_last_final_round(finished_run):
+    keyed_run = finished_run.cluster.keyed_run
+
+    def repeat_old_notice(endpoint, request, reply):
+        if endpoint is not GET_CREDIT:
+            return reply
+        notice = replace(reply.notice.body, is_convicted=False)
+        return replace(reply, notice=Cosigned(notice, cosign_statement(keyed_run, notice)))
+
+    with pytest.raises(UnavailableError):
+        finished_run.query_mirror(repeat_old_notice, fetch_current_credit, LATE_CHEATER)
+    assert finished_run.query_cluster(fetch_current_credit, LATE_CHEATER).notice.body.is_convicted
+
+
+def test_notice_without_the_participant_confirms_no_credit(finished_run):
+    async def fetch_credit(session, run):
+        transport = session.transport
+
+        def call_node(node_name, endpoint, request, timeout_ms):
+            if endpoint is GET_LEDGER_NOTICE:
+                request = replace(request, participant_index=None)
+            return transport.call(node_name, endpoint, request, timeout_ms=timeout_ms)
+
+        session.transport = SimpleNamespace(call=call_node)
+        return await fetch_current_credit(session, run, LATE_CHEATER)
+
+    with pytest.raises(UnavailableError, match="did not confirm"):
+        finished_run.query_cluster(fetch_credit)

@@ -160,11 +160,28 @@ class Attestation(Statement, frozen=True):
         return self.finalization.key_replacements
 
 
+class CreditNotice(Statement, frozen=True):
+    DOMAIN = "credit"
+
+    participant_index: ParticipantField
+    public_key: PublicKey
+    final_round: Unsigned
+    # The rounds up to `final_round` that hold a slot of the participant which is no proved fake.
+    credited_round_count: Unsigned
+    is_convicted: bool
+    key_replacements: tuple[Signed[Order], ...]
+
+
 class LedgerNotice(NamedStatement, frozen=True, kw_only=True):
     """One position of a ledger that was current after a reader had chosen `nonce`."""
 
     DOMAIN = "ledger-notice"
 
+    # The requested ancestor, and its logged withdrawals that omit the continued round.
+    ancestor_id: Digest | None = None
+    ancestor_withdrawals: tuple[Withdraw, ...] = ()
+    # The present credit of the requested participant, if that is enrolled.
+    credit: CreditNotice | None = None
     # The latest final round at `link`.
     final_round: Unsigned
     # The order that names the successor, if the run is complete now.
@@ -188,16 +205,4 @@ class ConvictionNotice(Statement, frozen=True):
 
     public_key: PublicKey
     conviction: Conviction
-    key_replacements: tuple[Signed[Order], ...]
-
-
-class CreditNotice(Statement, frozen=True):
-    DOMAIN = "credit"
-
-    participant_index: ParticipantField
-    public_key: PublicKey
-    final_round: Unsigned
-    # The rounds up to `final_round` that hold a slot of the participant which is no proved fake.
-    credited_round_count: Unsigned
-    is_convicted: bool
     key_replacements: tuple[Signed[Order], ...]

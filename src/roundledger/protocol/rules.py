@@ -82,6 +82,8 @@ class Rules:
     keeps_trials: bool = False
     # The leader can give repeats other weights than first audits.
     has_repeat_weights: bool = False
+    # The ledger also keeps an ancestor's withdrawals that omit the continued round.
+    logs_other_withdrawals: bool = False
     # Notices and closing statements tell successors what credit a final fake has cost.
     reports_credit_losses: bool = False
     # A game continues after a verdict without fraud proofs, and a later entry logs its result.
@@ -131,6 +133,7 @@ REVISION_3 = replace(
     removes_in_parts=True,
     keeps_trials=True,
     has_repeat_weights=True,
+    logs_other_withdrawals=True,
     reports_credit_losses=True,
     continues_games=True,
     exhausts_pending_probations=True,

@@ -34,6 +34,7 @@ from roundledger.protocol.certificates import (
 )
 from roundledger.protocol.checkpoints import Checkpoint
 from roundledger.protocol.cosignatures import verify_cosignatures
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer, decode
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.errors import VerificationError
@@ -110,13 +111,19 @@ async def fetch_current_certificate(
 
 
 async def fetch_ledger_notice(
-    session: Session, run: Run, log_index: int | None = None
+    session: Session,
+    run: Run,
+    log_index: int | None = None,
+    *,
+    ancestor_id: Digest | None = None,
+    participant_index: ParticipantIndex | None = None,
 ) -> LedgerNotice:
     """Describe the current ledger at `log_index`, by default at its end.
 
     Raise `UnavailableError` unless a majority of the replicas signs that.
     """
-    request = LedgerNoticeRead(secrets.token_bytes(NONCE_BYTES), log_index)
+    nonce = secrets.token_bytes(NONCE_BYTES)
+    request = LedgerNoticeRead(nonce, log_index, ancestor_id, participant_index)
     return (await fetch_cosigned_notice(session, run, request)).body
 
 
@@ -125,7 +132,8 @@ async def fetch_cosigned_notice(
 ) -> Cosigned[LedgerNotice]:
     def verify_reply(reply: LedgerNoticeReply) -> Cosigned[LedgerNotice]:
         notice = verify_cosignatures(run, reply.notice, reply.notice.body.key_replacements)
-        if (notice.nonce, notice.requested_index) != (request.nonce, request.log_index):
+        expected = request.nonce, request.log_index, request.ancestor_id
+        if (notice.nonce, notice.requested_index, notice.ancestor_id) != expected:
             raise VerificationError("the server sent the ledger notice of another request")
         return reply.notice
 

@@ -25,6 +25,8 @@ class Ancestor(Struct, frozen=True):
     # What reports have stated before the ancestor had a `status`.
     early_advisories: tuple[Advisory, ...] = ()
     early_withdrawals: tuple[Withdraw, ...] = ()
+    # Those that omit the continued round. They concern only the ancestor's own checkpoints.
+    other_withdrawals: tuple[Withdraw, ...] = ()
 
     @property
     def is_closed(self) -> bool:

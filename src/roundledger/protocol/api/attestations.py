@@ -11,7 +11,9 @@ from roundledger.protocol.certificates import (
     LedgerNotice,
     Nonce,
 )
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Positive
+from roundledger.protocol.identifiers import ParticipantField
 from roundledger.protocol.rpc import Endpoint
 
 
@@ -28,6 +30,9 @@ class LedgerNoticeRead(Read, frozen=True):
     nonce: Nonce
     # None: the last committed entry.
     log_index: Positive | None = None
+    # The notice then has `ancestor_withdrawals` and `credit`.
+    ancestor_id: Digest | None = None
+    participant_index: ParticipantField | None = None
 
 
 class LedgerNoticeReply(Reply, frozen=True):

@@ -175,14 +175,20 @@ def _check_current_keys(notice: CreditNotice | ConvictionNotice, current: Ledger
 async def fetch_current_credit(
     session: Session, run: Run, participant_index: ParticipantIndex
 ) -> proof_files.CreditEvidence:
-    """Raise `UnavailableError` unless it counts up to the latest final round."""
-    current = await fetch_ledger_notice(session, run)
+    """Raise `UnavailableError` unless it has every conviction logged before this call."""
+    current = await fetch_ledger_notice(session, run, participant_index=participant_index)
     evidence = await fetch_credit_evidence(session, run, participant_index)
     _check_current_keys(notice := evidence.notice.body, current)
     if notice.final_round < current.final_round:
         raise UnavailableError(
             f"the server sent the credit as of round {notice.final_round}, but round "
             f"{current.final_round} is final; try another URL, or pass --skip-freshness"
+        )
+    # A notice that counts a later round is younger than the nonce.
+    if notice != current.credit and notice.final_round <= (current.credit or current).final_round:
+        raise UnavailableError(
+            f"the replicas did not confirm that the credit of participant {participant_index} is "
+            "current; retry, try another URL, or pass --skip-freshness"
         )
     return evidence
 
@@ -210,7 +216,7 @@ async def refresh_from_successor(session: Session, successor: Run, findings: Fin
     certificate, ancestry = findings.certificate, findings.ancestry
     statuses: tuple[AncestorStatus, ...] = ()
     with suppress(RequestError):  # The statement's advisories hold without an answer.
-        statuses = await fetch_logged_statuses(session, successor, findings.run)
+        statuses = await fetch_logged_statuses(session, successor, certificate)
     if statuses:
         findings = findings.add_check("newer_advisories")
         certificate = replace(certificate, logged_status=statuses[0])

@@ -5,6 +5,8 @@ from contextlib import suppress
 from dataclasses import replace
 from itertools import dropwhile
 
+from msgspec import structs
+
 from roundledger.client.calls.connection import connect_run
 from roundledger.client.calls.session import Session
 from roundledger.ledger.related_runs.ancestors import list_ancestor_statuses
@@ -12,7 +14,7 @@ from roundledger.ledger.state import create_state
 from roundledger.protocol.certificates import AncestorStatus
 from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.manifest import Run
-from roundledger.verify.downloads import fetch_current_certificate
+from roundledger.verify.downloads import fetch_current_certificate, fetch_ledger_notice
 from roundledger.verify.evidence.certificates import VerifiedCertificate
 from roundledger.verify.evidence.forks import Anchor
 from roundledger.verify.replaying.ledger_scan import scan_ledger
@@ -20,9 +22,13 @@ from roundledger.verify.watch.feed import fetch_batch, fetch_ledger_end
 
 
 async def fetch_logged_statuses(
-    session: Session, successor: Run, run: Run
+    session: Session, successor: Run, certificate: VerifiedCertificate
 ) -> tuple[AncestorStatus, ...]:
-    """Return the current status of `run` and those of its ancestors, or none if it has none."""
+    """Return the current status of `certificate.run` and those of its ancestors, if it has one.
+
+    The first one's `withdrawals` include all those of the certified round.
+    """
+    run_id = certificate.run.run_id
     end = await fetch_ledger_end(session, successor, None)
     if end.body.final_round:
         statuses = (await fetch_current_certificate(session, successor, 1)).finalization.ancestors
@@ -32,7 +38,12 @@ async def fetch_logged_statuses(
             deque(scan_ledger(state, batch.entries), maxlen=0)
             anchor = Anchor(notice=batch.notice)
         statuses = list_ancestor_statuses(state)
-    return tuple(dropwhile(lambda item: item.run_id != run.run_id, statuses))
+    statuses = tuple(dropwhile(lambda item: item.run_id != run_id, statuses))
+    if not statuses or statuses[0].round_number == certificate.finalization.round_number:
+        return statuses
+    notice = await fetch_ledger_notice(session, successor, ancestor_id=run_id)
+    withdrawals = *statuses[0].withdrawals, *notice.ancestor_withdrawals
+    return structs.replace(statuses[0], withdrawals=withdrawals), *statuses[1:]
 
 
 async def add_logged_status(certificate: VerifiedCertificate) -> VerifiedCertificate:
@@ -41,8 +52,9 @@ async def add_logged_status(certificate: VerifiedCertificate) -> VerifiedCertifi
     if urls and certificate.closing and not certificate.is_retired:
         with suppress(RoundledgerError):
             async with connect_run(urls, run.manifest.owner_key, system_roots=True) as successor:
+                session = successor.session
                 if successor.run != run and (
-                    statuses := await fetch_logged_statuses(successor.session, successor.run, run)
+                    statuses := await fetch_logged_statuses(session, successor.run, certificate)
                 ):
                     return replace(certificate, logged_status=statuses[0])
     return certificate

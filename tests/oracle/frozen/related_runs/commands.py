@@ -123,6 +123,14 @@ def _judge_report(state: LedgerState, report: VerdictReport) -> _Effect:
     return _build_ancestor_effect(state, depth, manifest, statuses, as_of_index, notice.verdicts)
 
 
+def _add_other_withdrawals(effect: _Effect, withdrawals: Sequence[Withdraw]) -> None:
+    for depth, item in enumerate(effect.ancestors):
+        if item.link.run_id == effect.run_id:
+            others = (i for i in withdrawals if not i.includes_round(item.link.round_number))
+            merged = tuple(dict.fromkeys((*item.other_withdrawals, *others)))
+            effect.ancestors[depth] = replace(item, other_withdrawals=merged)
+
+
 def _judge_closing(state: LedgerState, closing: ClosingStatement) -> _Effect:
     manifest, finalization = closing.certificate.manifest.body, closing.certificate.finalization
     if (run_id := compute_run_id(manifest)) == state.run_id:
@@ -174,6 +182,8 @@ def _judge_command(state: LedgerState, command: RecordReport | RecordClosing) ->
     related = state.related
     if isinstance(command, RecordReport):
         effect = _judge_report(state, command.report)
+        if effect.is_from_ancestor and state.rules.logs_other_withdrawals:
+            _add_other_withdrawals(effect, command.report.notice.body.withdrawals)
         replacement_count = len(command.report.notice.body.key_replacements)
         is_new = replacement_count > related.key_replacement_counts.get(effect.run_id, 0)
         removed_names = command.report.notice.body.removed_names

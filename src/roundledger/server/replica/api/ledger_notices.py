@@ -4,7 +4,9 @@ from bisect import bisect_right
 from collections.abc import Sequence
 from functools import reduce
 
-from roundledger.ledger.certification import list_key_replacements
+from msgspec.structs import replace
+
+from roundledger.ledger.certification import build_credit_notice, list_key_replacements
 from roundledger.ledger.order_effects import find_handover_order
 from roundledger.protocol.api.attestations import (
     GET_LEDGER_NOTICE,
@@ -54,9 +56,7 @@ class LedgerNoticeService:
         await self._applier.synchronize()
         await self._applier.prepare_read(request)
         position = self._state.position
-        request = LedgerNoticeRead(
-            request.nonce, request.log_index, min_log_index=position.log_index
-        )
+        request = replace(request, min_log_index=position.log_index, epoch=None)
         notice = await self._cosigner.collect_signatures(
             await self._derive_notice(request), COSIGN_LEDGER_NOTICE, request
         )
@@ -75,10 +75,19 @@ class LedgerNoticeService:
         replacements = replacements[: bisect_right(replacement_indexes, commit_index)]
         earlier_count = bisect_right(replacement_indexes, log_index)
         handover = find_handover_order(state) if state.is_run_complete else None
+        index, ancestor_id = request.participant_index, request.ancestor_id
+        credit = None
+        if index is not None and index in state.participants:
+            credit = build_credit_notice(state, index)
+        ancestors = (item for item in state.related.ancestors if item.link.run_id == ancestor_id)
+        withdrawals = next((item.other_withdrawals for item in ancestors), ())
         async with self._read_lock:
             final_round, link = await self._find_finalization(log_index)
             link = await self._extend_link(link, log_index)
         return LedgerNotice(
+            ancestor_id=ancestor_id,
+            ancestor_withdrawals=withdrawals,
+            credit=credit,
             final_round=final_round,
             handover=handover,
             key_replacement_count=earlier_count,
