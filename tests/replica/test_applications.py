@@ -248,3 +248,28 @@ def test_key_that_is_approved_during_the_check_of_the_clocks_gets_its_enrollment
             assert (await task).enroll_index == state.participants[index].enroll_index
 
     run_scenario(check_reply)
+
+
+def test_flood_of_one_link_leaves_room_for_the_applicants_of_another(monkeypatch):
+    monkeypatch.setattr(queue, "MAX_APPLICATION_COUNT", 8)
+    token = build_link_token(KEYED_RUN, 2, is_party=False, is_host=True)
+
+    async def check_flood(cluster, session):
+        async def flood_queue():
+            for number in range(16):
+                with suppress(UnavailableError):
+                    await apply_from(cluster, f"flood {number}", create_application(number))
+
+        await flood_queue()
+        for number in range(900, 904):
+            await apply_from(cluster, f"honest {number}", create_application(number, token))
+        with pytest.raises(UnavailableError):
+            await apply_from(cluster, "fifth", create_application(904, token))
+        await flood_queue()
+        keys = (await fetch_queue(session, RUN, OWNER_KEY)).keys
+        assert sorted(key.address for key in keys) == [
+            *(f"flood {number}" for number in range(4)),
+            *(f"honest {number}" for number in range(900, 904)),
+        ]
+
+    run_scenario(check_flood)

@@ -36,6 +36,8 @@ class ApplicationQueue:
         self._is_settled = is_settled
         # By invite id.
         self._entries: dict[bytes, _Entry] = {}
+        # The invite ids of each link, the newest last.
+        self._ids_by_link: dict[bytes, dict[bytes, None]] = {}
         self._share = FairShare(MAX_APPLICATION_COUNT)
         self._next_cleanup_ms = 0
 
@@ -53,13 +55,13 @@ class ApplicationQueue:
         entry.last_ms = get_monotonic_ms()
         return True
 
-    def check_capacity(self, invite_id: bytes, address: str) -> None:
+    def check_capacity(self, invite_id: bytes, link_id: bytes, address: str) -> None:
         if invite_id in self._entries or self._share.has_capacity(address):
             return
         if (now_ms := get_monotonic_ms()) >= self._next_cleanup_ms:
             self._next_cleanup_ms = now_ms + CLEANUP_INTERVAL_MS
             self._remove_entries(now_ms - MAX_ABSENCE_MS)
-        if not self._share.has_capacity(address):
+        if not (self._share.has_capacity(address) or self._find_displaced_id(link_id, address)):
             raise UnavailableError(
                 f"the queue of applications is full for {address}",
                 retry_after_ms=CLEANUP_INTERVAL_MS,
@@ -72,12 +74,26 @@ class ApplicationQueue:
         if entry := self._entries.get(invite_id):
             entry.encoded_application, entry.last_ms = encoded_application, now_ms
             return
+        if displaced_id := self._find_displaced_id(link_id, address):
+            self.remove_application(displaced_id)
         self._share.charge_units(address, 1)
+        self._ids_by_link.setdefault(link_id, {})[invite_id] = None
         self._entries[invite_id] = _Entry(encoded_application, link_id, address, now_ms, now_ms)
 
     def remove_application(self, invite_id: bytes) -> None:
         if entry := self._entries.pop(invite_id, None):
             self._share.release(entry.address)
+            del self._ids_by_link[entry.link_id][invite_id]
+            if not self._ids_by_link[entry.link_id]:
+                del self._ids_by_link[entry.link_id]
+
+    def _find_displaced_id(self, link_id: bytes, address: str) -> bytes | None:
+        """Return the newest application of the fullest link, if `address` lacks just its slot."""
+        if self._share.get_held_amount(address) != MAX_APPLICATION_COUNT - len(self):
+            return None
+        ids = max(self._ids_by_link.values(), key=len)
+        is_fuller = len(ids) > len(self._ids_by_link.get(link_id, ())) + 1
+        return next(reversed(ids)) if is_fuller else None
 
     def list_applications(self, after_id: bytes, max_count: int) -> list[QueuedApplication]:
         if not after_id:

@@ -140,7 +140,7 @@ class SignUpService:
                 verify_receipt(proof, invite_id, self._run.manifest.owner_key)
             elif is_expired:
                 raise _build_expiry_error(link)
-            queue.check_capacity(invite_id, address)
+            queue.check_capacity(invite_id, link.link_id, address)
             verify_application(self._run, application)
             queue.add_application(invite_id, link.link_id, encoded_application, address)
         delay_ms = max(MIN_RENEWAL_DELAY_MS, 1000 * len(queue) // RENEWALS_PER_SECOND)
