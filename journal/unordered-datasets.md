@@ -14,8 +14,7 @@ Three gaps of [added data](added-data.md) were closed together.
 | **A lease of 24 hours from the last uploaded shard** | Chosen |
 
 Only an upload that creates the directory writes the marker, and the ledger's order removes it. A deletion needs a linearizable read of the ledger after the expiry. The command
-renews the lease hourly, because one aggregator can finish long before a majority. If the owner's machine sleeps for a day between the upload and the order, the run reports
-`added_data_damaged` until the command is repeated; the owner still has the shards.
+renews the lease hourly, because one aggregator can finish long before a majority. An order that comes even later [is refused](late-order-of-added-data.md).
 
 ## The model card
 

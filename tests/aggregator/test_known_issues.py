@@ -14,7 +14,6 @@ from roundledger.protocol.replies import (
     RequestError,
 )
 from roundledger.server.aggregator.ingest.equivocation import MAX_HEADERS_PER_EXECUTOR
-from roundledger.server.aggregator.serve import unordered_datasets
 from roundledger.server.aggregator.serve.snapshot_pins import SnapshotPins
 from roundledger.server.aggregator.store.final_index import FinalIndex, Location
 from roundledger.storage.disk import StorageError
@@ -24,14 +23,7 @@ from tests.aggregator.test_archive_losses import refuse_reexecutions
 from tests.aggregator.test_equivocation import CHEATER, send_future_headers
 from tests.aggregator.test_memory_budget import MAX_ARRAY_COUNT, STRIPE_PARAMETERS
 from tests.aggregator.test_step_in_place import run_derived_rounds
-from tests.referee.test_added_data import (
-    ADDITION,
-    create_decoder_cluster,
-    read_shard_files,
-    submit_order,
-)
-from tests.simulation.added_data import store_dataset
-from tests.support.known_issues import check_precondition, expect_failure
+from tests.support.known_issues import expect_failure
 
 peak_counts = test_memory_budget.peak_counts
 
@@ -94,24 +86,6 @@ async def test_every_equivocation_that_the_group_has_seen_convicts(send_and_forg
         await cluster.send_upload(1, second)
     await asyncio.sleep(5)
     assert CHEATER in cluster.state.convictions
-
-
-@expect_failure("the leader does not ask the aggregators for the shards")
-def test_no_dataset_is_added_after_the_lease_of_its_shards_has_expired(monkeypatch):
-    monkeypatch.setattr(unordered_datasets, "LEASE_MS", lease_ms := 24_000)
-    cluster = create_decoder_cluster()
-
-    async def run_scenario():
-        cluster.start_nodes()
-        await store_dataset(cluster, 1)
-        await asyncio.sleep(1.2 * lease_ms / 1000)
-        check_precondition(not any(read_shard_files(cluster)), "the shards are deleted")
-        with suppress(InvalidRequestError):
-            await submit_order(cluster, 1, ADDITION)
-        await asyncio.sleep(1)
-        assert not cluster.observer.state.training_amendments
-
-    cluster.loop.run(run_scenario())
 
 
 @expect_failure("a step copies a state that a peer is reading and that the disk cannot take")

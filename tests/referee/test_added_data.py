@@ -344,3 +344,25 @@ def test_model_card_names_the_datasets_of_its_round():
     )
     assert "Added dataset" not in earlier
     assert f"root {DATASET.spec.root.hex()}, weight 0.9 from round 3 on" in later
+
+
+def test_no_dataset_is_added_after_the_lease_of_its_shards_has_expired(monkeypatch):
+    monkeypatch.setattr(unordered_datasets, "LEASE_MS", 24_000)
+    cluster = create_decoder_cluster()
+
+    async def run_scenario():
+        cluster.start_nodes()
+        await store_dataset(cluster, 1)
+        await asyncio.sleep(29)
+        assert not any(read_shard_files(cluster))
+        for names in (), AGGREGATOR_NAMES[:1]:
+            if names:
+                await store_dataset(cluster, 1, names)
+            with pytest.raises(InvalidRequestError, match=f"only {len(names)} of 3 aggregators"):
+                await submit_order(cluster, 1, ADDITION)
+        await asyncio.sleep(1)
+        assert not cluster.observer.state.training_amendments
+        await store_dataset(cluster, 1)
+        await submit_order(cluster, 1, ADDITION)
+
+    cluster.loop.run(run_scenario())

@@ -15,6 +15,7 @@ from roundledger.concurrency import TaskScope, run_concurrently
 from roundledger.owner.ordering.orders import present_credential
 from roundledger.owner.ordering.signing import Owner
 from roundledger.owner.repeated_data import RepeatCheck
+from roundledger.owner.servers.nodes import synchronize_nodes
 from roundledger.owner.setup.creation import read_text_parts
 from roundledger.owner.takedown.documents import iterate_document_fingerprints, read_signed_ranges
 from roundledger.owner.takedown.excluded_data import (
@@ -178,7 +179,7 @@ class DatasetAddition:
         self._report_note(f"Storing {layout.chunk_count * layout.record_bytes:,} bytes of shards.")
         await upload_shards(
             session,
-            NodeRole.AGGREGATOR.select_names(owner.directory.read_urls().urls),
+            (await synchronize_nodes(session, owner.directory)).list_names(NodeRole.AGGREGATOR),
             owner.key.sign(owner.run.run_id, StorageGrant(spec=dataset.spec)),
             layout.shard_count,
             lambda index: read_file(dataset.get_path(index), max_bytes),

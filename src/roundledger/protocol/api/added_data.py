@@ -1,4 +1,4 @@
-"""The aggregator endpoint through which the owner stores the shards of an added dataset."""
+"""The aggregator endpoints that store and confirm the shards of an added dataset."""
 
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.encoding import Message, Unsigned
@@ -31,4 +31,21 @@ STORE_SHARD = Endpoint(
     Empty,
     "Store one shard of a dataset that the owner is about to add.",
     Route(NodeRole.AGGREGATOR, "POST", "/v1/added-shards"),
+)
+
+
+class ConfirmDatasetRequest(Message, frozen=True):
+    spec: DatasetSpec
+
+
+class ConfirmDatasetReply(Message, frozen=True):
+    has_all_shards: bool
+
+
+CONFIRM_DATASET = Endpoint(
+    "confirm_dataset",
+    ConfirmDatasetRequest,
+    ConfirmDatasetReply,
+    "Renew the lease of a dataset whose order is about to be logged, and look for its shards.",
+    caller_role=NodeRole.REPLICA,
 )

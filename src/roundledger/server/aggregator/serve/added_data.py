@@ -11,7 +11,11 @@ from typing import NoReturn
 from roundledger.concurrency import await_shielded, run_concurrently
 from roundledger.protocol.added_data import AddedSpecs, get_chunk_indexes, select_local_ranges
 from roundledger.protocol.amendments import list_added_specs
-from roundledger.protocol.api.added_data import StoreShardRequest
+from roundledger.protocol.api.added_data import (
+    ConfirmDatasetReply,
+    ConfirmDatasetRequest,
+    StoreShardRequest,
+)
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.recipe import DatasetSpec
@@ -94,6 +98,12 @@ class AddedDataService:
             await self._unordered.renew_lease(spec)
             await self._update_shard(spec, shard_index, records)
         return Empty()
+
+    async def confirm_dataset(self, request: ConfirmDatasetRequest) -> ConfirmDatasetReply:
+        with convert_storage_errors():
+            await self._unordered.renew_lease(request.spec)
+            shards = AddedShards(self._disk, request.spec)
+            return ConfirmDatasetReply(not await asyncio.to_thread(shards.list_absent_shards))
 
     async def load_chunk(self, spec: DatasetSpec, chunk_index: int) -> DatasetChunk:
         shards = AddedShards(self._disk, spec)

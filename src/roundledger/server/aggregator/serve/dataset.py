@@ -10,7 +10,11 @@ from roundledger.protocol.added_data import (
     get_chunk_indexes,
     select_local_ranges,
 )
-from roundledger.protocol.api.added_data import MAX_SHARD_REQUEST_BYTES, STORE_SHARD
+from roundledger.protocol.api.added_data import (
+    CONFIRM_DATASET,
+    MAX_SHARD_REQUEST_BYTES,
+    STORE_SHARD,
+)
 from roundledger.protocol.api.stripes import GET_DATASET_CHUNK, ByteRange, DatasetRead
 from roundledger.protocol.encoding import MAX_INTEGER, encode
 from roundledger.protocol.errors import RoundledgerError, VerificationError
@@ -89,6 +93,7 @@ class DatasetService:
 
     def bind_endpoints(self, service: Service) -> None:
         service.bind(GET_DATASET_CHUNK, self.get_chunk)
+        service.bind(CONFIRM_DATASET, self._added.confirm_dataset)
         service.bind(
             STORE_SHARD, self._added.store_shard, max_request_bytes=MAX_SHARD_REQUEST_BYTES
         )

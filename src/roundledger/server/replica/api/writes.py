@@ -32,8 +32,9 @@ from roundledger.protocol.games import OpenLateGame
 from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.order_authorization import normalize_order, verify_authorization
-from roundledger.protocol.orders import AddReferee, Order, RemoveData, Retire
+from roundledger.protocol.orders import AddReferee, AmendTraining, Order, RemoveData, Retire
 from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
+from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import Signed
 from roundledger.server.caching import SingleFlight
 from roundledger.server.fair_queues import FairSemaphore
@@ -42,6 +43,7 @@ from roundledger.server.polls import Pacer
 from roundledger.server.referee_orders import verify_key_generation
 from roundledger.server.replica.api.permissions import check_proposer
 from roundledger.server.replica.api.proposal_batches import ProposalBatches
+from roundledger.server.replica.api.stored_datasets import check_stored_dataset
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.leader.entry_checks import SignatureCache
 from roundledger.server.replica.leader.final_audits import build_reader_rechecks
@@ -142,6 +144,9 @@ class WriteService:
                     verify_key_generation(action, self._cluster.context.key_generation)
                 except ConfigurationError as error:
                     raise RejectedCommandError(str(error)) from error
+            elif isinstance(action, AmendTraining) and (dataset := action.change.dataset):
+                names = self._state.nodes.list_names(NodeRole.AGGREGATOR)
+                await check_stored_dataset(self._cluster.context.transport, names, dataset.spec)
             elif isinstance(action, RemoveData):
                 await self._voided_passes.wait_until_current()
                 due_slots = self._voided_passes.list_due_readers(action)
