@@ -18,9 +18,7 @@ Most of the new tests were also run once without their trigger, and passed. Two 
 | A restart beside a failed replica stops the run | An old disk looks current | At a clean stop, store a nonce on the aggregators. A power cut has no such fix |
 | A stalled leader loses its term | A stall looks like a lost machine | Slice the long callbacks, or let a gateway's reply earn a bounded extension |
 | Silent auditors, or absent substitutes, hold a run | The waits are documented | An idle referee can do that work |
-| A flood of applications excludes others | Addresses are cheap | Give each link its own part of the queue. That does not help an applicant of the flooded link |
 | Slow readers lower the link's estimate | They look like a full link | Require that the round trips between nodes rise too |
-| A dataset is ordered after its shards' deletion | The owner can repeat the command | Let the leader ask a majority of the aggregators first |
 
 ## Arguments that held
 

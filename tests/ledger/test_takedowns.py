@@ -7,12 +7,15 @@ from roundledger.ledger.order_effects import needs_entry
 from roundledger.ledger.participants import apply_order
 from roundledger.ledger.state import RejectedCommandError
 from roundledger.ledger.takedowns import awaits_removal, check_pending_rechecks, check_removal
+from roundledger.owner.takedown.planner import MAX_REMOVAL_BYTES
 from roundledger.protocol.added_data import DATASET_STRIDE_CHUNKS
 from roundledger.protocol.audits import Challenge, SlotResult
 from roundledger.protocol.draws import Recheck
+from roundledger.protocol.encoding import encode
 from roundledger.protocol.entries import ActivateRevision, FinalSlot, OpenDispute
 from roundledger.protocol.manifest import PolicyV2
 from roundledger.protocol.orders import ExcludeData, Order, RemoveData
+from roundledger.protocol.removals import NO_REMOVAL, split_removal
 from roundledger.protocol.signatures import Signed
 from roundledger.protocol.takedowns import (
     MAX_EXCLUDED_RANGES,
@@ -144,8 +147,37 @@ def test_revision_3_takes_a_part_of_the_exclusions_without_added_digests(revisio
     assert is_accepted((*RANGES, added), 6) and not is_accepted((*RANGES, added), 2)
     assert is_accepted((*RANGES, added), 1) == is_accepted(RANGES, 1) == (revision == 3)
     assert not is_accepted((ChunkRange(0, 2),), 2) and not is_accepted((), 0)
-    state.removal = REMOVAL
-    assert not is_accepted((added,), 0)
+    assert not is_accepted((added, *RANGES), 1)
+
+
+@pytest.mark.parametrize("is_sharded", [False, True])
+def test_exclusion_that_half_a_million_contributions_read_can_be_removed(is_sharded):
+    """Its 160 MiB of text also need more digests than one order holds."""
+    (script := AuditScript(1, 1)).apply(ActivateRevision(3))
+    state, added = script.state, ChunkRange(DATASET_STRIDE_CHUNKS, 2 * DATASET_STRIDE_CHUNKS)
+    ranges = (added,) if is_sharded else (*RANGES, ChunkRange(2, 40_000), added)
+    state.exclusions = (Exclusion(1, ranges, 2),)
+    digests = () if is_sharded else tuple(index.to_bytes(32) for index in range(39_999))
+    readers = tuple(RoundReaders(number, tuple(range(600))) for number in range(1, 1000))
+    removal = RemoveData(RemovedChunks(ranges, digests), readers)
+    parts = split_removal(removal, NO_REMOVAL, MAX_REMOVAL_BYTES)
+    for index, part in enumerate(parts):
+        assert len(encode(part)) <= MAX_REMOVAL_BYTES
+        remaining = split_removal(removal, state.removal or NO_REMOVAL, MAX_REMOVAL_BYTES)
+        assert remaining == parts[index:]
+        apply_order(state, Signed(Order(len(state.orders) + 1, part), SIGNATURE))
+        assert not state.removed_chunks.ranges or state.removal.readers == readers
+    assert state.removal == removal
+
+
+def test_revision_3_forgets_no_removed_chunk_or_reader():
+    (script := AuditScript(1, 1)).apply(ActivateRevision(3))
+    state, later = script.state, RemovedChunks((ChunkRange(1, 2),), (b"1" * 32,))
+    state.exclusions = (Exclusion(1, (ChunkRange(0, 2),), 3),)
+    for number, action in enumerate((REMOVAL, RemoveData(later, (RoundReaders(1, (4,)),))), 1):
+        apply_order(state, Signed(Order(number, action), SIGNATURE))
+    chunks = RemovedChunks((ChunkRange(0, 2),), (bytes(32), b"1" * 32))
+    assert state.removal == RemoveData(chunks, (RoundReaders(1, (0, 4)),))
 
 
 @pytest.mark.parametrize("revision", [2, 3])

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from roundledger.owner.ordering.signing import Owner, read_order_file
+from roundledger.owner.ordering.signing import Owner
 from roundledger.owner.recovery import history_directory
 from roundledger.owner.setup.creation import create_run, read_text_files
 from roundledger.owner.setup.settings import (
@@ -17,7 +17,6 @@ from roundledger.owner.setup.settings import (
 )
 from roundledger.owner.takedown import planner
 from roundledger.protocol.added_data import DATASET_STRIDE_CHUNKS
-from roundledger.protocol.encoding import encode
 from roundledger.protocol.orders import AmendTraining, ExcludeData
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.takedowns import ChunkRange
@@ -302,7 +301,8 @@ def test_hand_over_refuses_added_data_that_an_ancestor_has_excluded_since(mixed,
     assert not has_text(third, ADDED_TEXT[9000:9100])
 
 
-def test_large_exclusion_does_not_block_the_removal_of_a_small_one(run_path, monkeypatch):
+@pytest.mark.parametrize("is_offline", [False, True])
+def test_exclusions_that_exceed_one_order_are_all_erased(run_path, monkeypatch, is_offline):
     def has_first_text(text):
         return text.encode() in (run_path / "nodes/aggregator-0/dataset.txt").read_bytes()
 
@@ -311,13 +311,16 @@ def test_large_exclusion_does_not_block_the_removal_of_a_small_one(run_path, mon
             run_json("data", "exclude", run_path, "--bytes", byte_range)
         (order,) = run_json("data", "remove", run_path, "--output", run_path / "order")["orders"]
         assert len(order["action"]["chunks"]["digests"]) == 1
-        (complete,) = read_order_file(run_path / "order", Owner(run_path).run)
         run_json("data", "exclude", run_path, "--bytes", f"8192-{7 * 4096 - 1}")
-        monkeypatch.setattr(planner, "MAX_REMOVAL_BYTES", len(encode(complete.body.action)))
-        result = run_command("data", "remove", run_path)
-        assert result.returncode == 1 and "5 chunks of the largest" in result.stderr
-        wait_for_status(run_path, lambda _: not has_first_text(TEXT[:100]))
-        assert has_first_text(TEXT[9000:9100])
+        monkeypatch.setattr(planner, "MAX_REMOVAL_BYTES", 100)
+        output = ("--output", run_path / "parts") * is_offline
+        assert len(run_json("data", "remove", run_path, *output)["orders"]) > 2
+        if is_offline:
+            run_json("submit", run_path, run_path / "parts")
+        texts = TEXT[:100], TEXT[9000:9100], TEXT[7 * 4096 - 100 : 7 * 4096]
+        wait_for_status(run_path, lambda _: not any(map(has_first_text, texts)))
+        run_json("export", run_path.with_name("export"), "--url", *list_reader_options(run_path))
+    run_json("replay", run_path.with_name("export"), "--reexecute")
 
 
 def test_a_successor_without_erased_chunks_refuses_a_document_that_does_not_match(mixed, tmp_path):

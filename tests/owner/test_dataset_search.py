@@ -21,7 +21,6 @@ from roundledger.protocol.orders import RemoveData
 from roundledger.protocol.replies import Position
 from roundledger.protocol.takedowns import (
     ChunkRange,
-    Exclusion,
     RemovedChunks,
     RoundReaders,
     list_range_indexes,
@@ -82,16 +81,6 @@ def test_erased_chunks_are_recognized_in_another_dataset(has_digests, index):
         excluded.check_dataset(WholeDataset(b"new" * index + TEXT + b"new"))
     offset = 4096 * (index + 1)
     excluded.check_dataset(WholeDataset(TEXT[: offset - 50] + TEXT[offset + 50 :]))
-
-
-@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="the order exceeds 1 MiB")
-def test_exclusion_that_half_a_million_contributions_read_can_be_removed(tmp_path):
-    planner = TakedownPlanner(create_small_run(tmp_path).directory, Mock())
-    readers = [RoundReaders(number, tuple(range(600))) for number in range(1, 1000)]
-    planner.list_readers = AsyncMock(return_value=readers)
-    ranges = (ChunkRange(0, 1),)
-    takedowns = Mock(exclusions=(Exclusion(1000, ranges, 2),), removed=RemovedChunks())
-    assert asyncio.run(planner._select_removed_ranges(takedowns))[0] == ranges
 
 
 def test_removal_names_the_verdicts_that_can_hold_the_text(tmp_path):

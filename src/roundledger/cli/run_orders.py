@@ -181,13 +181,14 @@ async def _check_removals(
 ) -> None:
     from roundledger.protocol.orders import RemoveData
 
-    for action in (order.body.action for order in orders):
-        if isinstance(action, RemoveData):
-            from roundledger.owner.takedown.planner import TakedownPlanner
+    actions = (order.body.action for order in orders)
+    if removals := [action for action in actions if isinstance(action, RemoveData)]:
+        from roundledger.owner.takedown.planner import TakedownPlanner
+        from roundledger.protocol.removals import merge_removals
 
-            try:
-                planner = TakedownPlanner(directory, session)
-            except ConfigurationError as error:  # `submit` does not require the run's plug-in.
-                print_notes(f"Not checked: that the removal lists all of its readers: {error}")
-            else:
-                await planner.check_readers(action)
+        try:
+            planner = TakedownPlanner(directory, session)
+        except ConfigurationError as error:  # `submit` does not require the run's plug-in.
+            print_notes(f"Not checked: that the removal lists all of its readers: {error}")
+        else:
+            await planner.check_readers(merge_removals(removals))

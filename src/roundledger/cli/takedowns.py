@@ -21,6 +21,7 @@ from roundledger.cli.orders import (
     print_notes,
     query_cluster,
     report_other_runs,
+    save_orders,
     submit_and_report,
 )
 from roundledger.cli.output import print_report
@@ -31,6 +32,8 @@ if TYPE_CHECKING:
     from roundledger.owner.ordering.signing import Owner
     from roundledger.owner.takedown.fingerprints import Fingerprint
     from roundledger.owner.takedown.planner import TakedownPlanner
+    from roundledger.protocol.orders import Order
+    from roundledger.protocol.signatures import Signed
     from roundledger.protocol.takedowns import ChunkRange, RoundReaders
 
 T = TypeVar("T")
@@ -229,10 +232,9 @@ def remove_data(
     as_json: JsonOption = False,
 ) -> None:
     """Make the aggregators erase all excluded data. This cannot be undone."""
-    from roundledger.client.calls.reader import Reader
+    from roundledger.owner.ordering.orders import issue_actions
     from roundledger.owner.ordering.signing import Owner
     from roundledger.owner.takedown.shared_mirror import check_mirror_readers
-    from roundledger.protocol.takedowns import merge_exclusions
 
     owner = Owner(directory)  # The planner writes to `owner/`, so raise first if that is missing.
     action = _query_planner(directory, lambda planner: planner.build_removal())
@@ -257,16 +259,19 @@ def remove_data(
     if count and not skip_updates and not _has_archive(owner.directory.nodes_path):
         _save_updates(owner, action.readers)
     confirm_action(f"Erase data that re-executing {count} contributions needs", is_confirmed)
-    takedowns = query_cluster(owner.directory, lambda session: Reader(session).fetch_takedowns())
-    issue_order(directory, action, output, as_json)
-    excluded, ranges = merge_exclusions(takedowns.exclusions), action.chunks.ranges
-    if kept_count := sum(i.stop - i.start for i in excluded) - sum(
-        i.stop - i.start for i in ranges
-    ):
-        raise ConfigurationError(
-            f"{kept_count:,} chunks of the largest exclusions do not fit the order, and are not "
-            "erased; they stay excluded, and a successor lacks them"
-        )
+    actions = _query_planner(directory, lambda planner: planner.plan_orders(action))
+    prepare_signing(owner, output)
+    if not actions:
+        print_report({"orders": []}, "The data is removed already.", as_json=as_json)
+    elif output:
+        save_orders(owner, actions, output, "Pass it to `roundledger submit`.", as_json)
+    else:
+
+        async def issue_parts(session: Session) -> list[Signed[Order]]:
+            # One call each, because a repeated command completes them, and not `submit`.
+            return [(await issue_actions(session, owner, [item]))[0] for item in actions]
+
+        submit_and_report(owner.directory, issue_parts, as_json)
 
 
 def _save_updates(owner: Owner, readers: Sequence[RoundReaders]) -> None:

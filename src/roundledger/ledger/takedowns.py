@@ -50,9 +50,11 @@ def check_removal(state: LedgerState, action: RemoveData) -> None:
     ranges, is_sharded = action.chunks.ranges, state.manifest.recipe.shards is not None
     excluded, is_revised = merge_exclusions(state.exclusions), state.rules.removes_in_parts
     if is_revised and ranges != excluded:
-        includes_earlier = merge_ranges((*state.removed_chunks.ranges, *ranges)) == ranges
-        if not (ranges and includes_earlier and merge_ranges((*excluded, *ranges)) == excluded):
-            raise RejectedCommandError("a removal must name excluded chunks, and all removed ones")
+        is_excluded = excluded and merge_ranges((*excluded, *ranges)) == excluded
+        if not ((ranges or action.readers) and is_excluded and merge_ranges(ranges) == ranges):
+            raise RejectedCommandError("a removal must name excluded chunks, or their readers")
+        if len(merge_ranges((*state.removed_chunks.ranges, *ranges))) > MAX_EXCLUDED_RANGES:
+            raise RejectedCommandError(f"a run can remove at most {MAX_EXCLUDED_RANGES} ranges")
     elif not ranges or ranges != excluded:
         raise RejectedCommandError("a removal must name exactly the excluded chunks")
     digest_count = 0 if is_sharded else sum(item.stop - item.start for item in ranges)

@@ -184,7 +184,7 @@ class ExcludeData(Record, frozen=True, tag="exclude_data"):
 
 
 class RemoveData(Record, frozen=True, tag="remove_data", dict=True):
-    """Erase excluded chunks. Both fields include those of every earlier removal."""
+    """Erase excluded chunks. From revision 3 on it adds to the earlier removals."""
 
     chunks: RemovedChunks
     # By round number. Their updates are kept for good, and nobody can challenge them any more.

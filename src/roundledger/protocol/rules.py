@@ -68,7 +68,7 @@ class Rules:
     raises_repeat_rate: bool = False
 
     # From revision 3 on.
-    # A removal can leave out some excluded chunks, and the digests of added datasets.
+    # A removal adds any excluded chunks and readers, and needs no digests of added datasets.
     removes_in_parts: bool = False
     # No order shortens the challenge window with which a round has opened or committed.
     keeps_windows: bool = False

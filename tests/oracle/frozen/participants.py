@@ -35,6 +35,7 @@ from roundledger.protocol.orders import (
 )
 from roundledger.protocol.probation import InheritProbation
 from roundledger.protocol.profiles import SetProfileVisibility
+from roundledger.protocol.removals import merge_removals
 from roundledger.protocol.signatures import Signed
 from tests.oracle.frozen.amendments import build_training_amendment, check_training_change
 from tests.oracle.frozen.audits import hooks as audit_hooks
@@ -186,6 +187,8 @@ def apply_order(state: LedgerState, signed_order: Signed[Order]) -> None:
         case AmendTraining() as amendment:
             state.training_amendments += (build_training_amendment(state, amendment),)
         case RemoveData() as removal:
+            if state.rules.removes_in_parts:
+                removal = merge_removals((state.removal, removal))
             # An export must reach this entry, which justifies the chunks that it lacks.
             state.removal, state.certificate_link = removal, state.link
             discard_settled_audits(state)

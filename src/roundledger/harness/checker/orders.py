@@ -26,6 +26,7 @@ from roundledger.protocol.manifest import AuditPolicy, Manifest
 from roundledger.protocol.nodes import AddNode, ChangeReplicas, RemoveNode
 from roundledger.protocol.probation import InheritedProbation, InheritProbation
 from roundledger.protocol.profiles import SetProfileVisibility
+from roundledger.protocol.removals import merge_removals
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.schedule import Schedule
 from roundledger.protocol.takedowns import (
@@ -109,16 +110,15 @@ def build_initial_terms(manifest: Manifest) -> RunTerms:
 
 
 def _is_removable(
-    terms: RunTerms, chunks: RemovedChunks, final_round: int, removes_in_parts: bool
+    terms: RunTerms, removal: orders.RemoveData, final_round: int, removes_in_parts: bool
 ) -> bool:
     """Only excluded chunks are erased, and only once every round that may read them is final."""
-    excluded = merge_exclusions(terms.exclusions)
-    earlier = terms.removal.chunks.ranges if terms.removal else ()
+    excluded, chunks = merge_exclusions(terms.exclusions), removal.chunks
     return (
-        bool(chunks.ranges)
+        bool(excluded and (chunks.ranges or removal.readers))
         and (removes_in_parts or chunks.ranges == excluded)
         and merge_ranges((*excluded, *chunks.ranges)) == excluded
-        and merge_ranges((*earlier, *chunks.ranges)) == chunks.ranges
+        and merge_ranges(chunks.ranges) == chunks.ranges
         and terms.exclusions[-1].first_round <= final_round + 1
     )
 
@@ -190,10 +190,11 @@ def apply_order(
         case orders.AmendTraining(change) if change != TrainingChange():
             amendment = TrainingAmendment(change=change, first_round=last_opened_round + 1)
             return replace(terms, training=(*terms.training, amendment))
-        case orders.RemoveData(chunks) as removal if _is_removable(
-            terms, chunks, final_round, removes_in_parts
+        case orders.RemoveData() as removal if _is_removable(
+            terms, removal, final_round, removes_in_parts
         ):
-            return replace(terms, removal=removal)
+            earlier = terms.removal if removes_in_parts else None
+            return replace(terms, removal=merge_removals((earlier, removal)))
         case orders.Pause():
             return replace(terms, is_paused=True)
         case orders.Resume() if not terms.is_ended:

@@ -15,6 +15,7 @@ from roundledger.client.calls.reader import Reader
 from roundledger.client.calls.session import Session
 from roundledger.client.download.transfers import Downloader
 from roundledger.owner.directory import RunDirectory
+from roundledger.owner.ordering.orders import fetch_orders
 from roundledger.owner.takedown.documents import iterate_document_fingerprints
 from roundledger.owner.takedown.excluded_data import collect_chunks
 from roundledger.owner.takedown.fingerprints import (
@@ -56,14 +57,15 @@ from roundledger.protocol.api.stripes import (
     ObjectRead,
     UpdatesRead,
 )
-from roundledger.protocol.digests import DIGEST_BYTES, Digest
-from roundledger.protocol.encoding import MEBIBYTE, encode
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import MEBIBYTE
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.groups import format_aggregator_names
 from roundledger.protocol.history import Offence
 from roundledger.protocol.identifiers import RoundNumber
 from roundledger.protocol.orders import ExcludeData, RemoveData
 from roundledger.protocol.recipe import Recipe
+from roundledger.protocol.removals import merge_removals, split_removal
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.protocol.rpc import Endpoint
 from roundledger.protocol.takedowns import (
@@ -328,8 +330,9 @@ class TakedownPlanner:
 
     async def check_readers(self, removal: RemoveData) -> None:
         """Replicas take the list on trust, and after a restore it can be of the lost history."""
-        listed = {item.round_number: item.host_indexes for item in removal.readers}
-        is_applied = (await self._reader.fetch_takedowns()).removed == removal.chunks
+        applied = await self._fetch_removal()
+        merged = merge_removals((applied, removal))
+        listed, is_applied = merged.hosts_by_round, merged.chunks == applied.chunks
         for item in await self.list_readers(removal.chunks.ranges):
             if set(item.host_indexes).difference(listed.get(item.round_number, ())):
                 raise ConfigurationError(
@@ -350,7 +353,7 @@ class TakedownPlanner:
         last_round = takedowns.exclusions[-1].first_round - 1
         if (await self._reader.fetch_status()).final_round < last_round:
             raise ConfigurationError(f"round {last_round} is not final yet; try again once it is")
-        ranges, readers = await self._select_removed_ranges(takedowns)
+        readers = await self.list_readers(ranges := merge_exclusions(takedowns.exclusions))
         for item in readers:
             await self._require_stored_updates(RoundNumber(item.round_number))
         previous, dataset = takedowns.removed, self._create_cache()
@@ -373,27 +376,14 @@ class TakedownPlanner:
         text_digests = tuple(digests[index] for index in indexes[: count_text_chunks(ranges)])
         return RemoveData(RemovedChunks(ranges, text_digests), tuple(readers))
 
-    async def _select_removed_ranges(
-        self, takedowns: Takedowns
-    ) -> tuple[tuple[ChunkRange, ...], list[RoundReaders]]:
-        """Return them with their readers. A large exclusion must not block a small one."""
-        removed = takedowns.removed.ranges
-        pending = [
-            i for i in takedowns.exclusions if merge_ranges((*removed, *i.ranges)) != removed
-        ]
-        pending.sort(key=lambda item: sum(i.stop - i.start for i in item.ranges))
-        while True:
-            ranges = merge_ranges((*removed, *merge_exclusions(pending)))
-            readers = await self.list_readers(ranges)
-            digest_count = 0 if self._manifest.recipe.shards else count_text_chunks(ranges)
-            chunks = RemovedChunks(ranges, (bytes(DIGEST_BYTES),) * digest_count)
-            if (byte_count := len(encode(RemoveData(chunks, tuple(readers))))) <= MAX_REMOVAL_BYTES:
-                return ranges, readers
-            if not (pending := pending[:-1]):
-                raise ConfigurationError(
-                    f"the removal would have {byte_count:,} bytes, and an order has at most "
-                    f"{MAX_REMOVAL_BYTES:,}; the data stays excluded, and a successor lacks it"
-                )
+    async def plan_orders(self, removal: RemoveData) -> list[RemoveData]:
+        """Return none if `removal` exceeds one order, and is applied already."""
+        return split_removal(removal, await self._fetch_removal(), MAX_REMOVAL_BYTES)
+
+    async def _fetch_removal(self) -> RemoveData:
+        orders = await fetch_orders(self._session, self._directory.read_run())
+        actions = (order.body.action for order in orders)
+        return merge_removals(item for item in actions if isinstance(item, RemoveData))
 
     async def list_proof_indexes(self, removal: RemoveData) -> list[int]:
         """Return the log indexes of the verdicts whose fraud proofs can hold removed data."""

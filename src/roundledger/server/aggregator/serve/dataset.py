@@ -20,6 +20,7 @@ from roundledger.protocol.encoding import MAX_INTEGER, encode
 from roundledger.protocol.errors import RoundledgerError, VerificationError
 from roundledger.protocol.orders import RemoveData
 from roundledger.protocol.recipe import DatasetSpec
+from roundledger.protocol.removals import merge_removals
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.protocol.rpc import Service
 from roundledger.protocol.signatures import verify_signature
@@ -199,12 +200,15 @@ class DatasetService:
     def _verify_removal(self) -> RemovedChunks:
         """A wrong value in this node's memory must not destroy other chunks."""
         state, run = self._ledger.state, self._context.run
-        for order in reversed(state.orders):
-            action = order.body.action
-            if isinstance(action, RemoveData) and action.chunks == state.removed_chunks:
-                verify_signature(run.run_id, order, run.manifest.owner_key)
-                return action.chunks
-        raise VerificationError("no signed order names the removed chunks")
+        actions = (
+            verify_signature(run.run_id, order, run.manifest.owner_key).action
+            for order in state.orders
+            if isinstance(order.body.action, RemoveData)
+        )
+        signed = merge_removals(item for item in actions if isinstance(item, RemoveData)).chunks
+        if signed != state.removed_chunks:
+            raise VerificationError("no signed order names the removed chunks")
+        return signed
 
     def _erase_chunks(self, stored: StoredDataset, removed: RemovedChunks) -> Dataset:
         if isinstance(self._dataset, WholeDataset):
