@@ -18,4 +18,4 @@ The cost is that a slow aggregator can delay the last range of such a download; 
 
 **Every node silent.** A call kept one attempt per node until its stall timeout, so a volunteer waited up to 20 s after an outage that no keepalive probe reveals: behind a proxy, and in the simulator.
 A call that never gives up now repeats its younger attempts in turn, after 3 s or 16 hedge delays, and keeps the oldest. With long rounds or large fleets that is about the stall timeout, so an overloaded server gets no more requests.
-Uploads and downloads are not repeated. Before, simulated hosts returned 15.1 and 12.1 s after outages of 5 and 8 s; the test now requires under 10 s.
+Uploads and downloads [followed later](lost-transfers.md). Before, simulated hosts returned 15.1 and 12.1 s after outages of 5 and 8 s; the test now requires under 10 s.

@@ -21,7 +21,7 @@ A list of rounds releases the lock after every 32.
 - Nested loads filled the nodes' share of `SingleFlight`, and eight addresses could fill all of it. The nodes now have no limit there, and an address without a load has a reserve.
 - The queues that pace signature checks and woken polls were first-in, first-out too. Addresses now take turns there.
 - A gateway relays equal reads under the address of the first. An address with eight reads in progress, or with a refusal in the last 10 s, now shares calls only with itself.
-  A backlog through another gateway can still delay a shared read until it causes a refusal.
+  A backlog through another gateway [needed a further fix](backlog-at-another-gateway.md).
 
 **The other endpoints** were read for work that precedes authentication. A POST checks a signature before it reads a disk or proposes an entry, though some first join a shared read barrier. Two do work in proportion to the body before that:
 a pass's step digests are hashed once, and a presented certificate is encoded once per replica key. A watcher's report needs no key, and has [its own queue](report-queue.md).

@@ -14,6 +14,4 @@ A cold disk was not measured. Built-in programs pay nothing.
 
 **Tests.** `test_content_of_an_unnamed_conda_dependency_decides` and `test_new_link_to_a_dependency_without_a_record_stops_nothing`.
 
-**Open.** A package that is unnamed, imported late and without a `RECORD` has no digest, so a new hard link or `touch` before its import stops the signing until a manual restart.
-It convicts nobody. Accepting an unchanged inode, size and modification time was the attempt that caused the conviction above. Nothing lists such a package's files, so a digest needs
-all of `sys.path` to be read, which for a script includes its directory with any data in it.
+A package without a `RECORD` [got its digests later](late-dependency-without-a-record.md).

@@ -8,11 +8,14 @@ import pytest
 
 from roundledger.client.calls.call_schedule import STALL_TIMEOUT_MS, CallSchedule, CallTiming
 from roundledger.client.calls.retry_policy import get_retry_policy
+from roundledger.client.calls.session import Session
 from roundledger.client.events import SlotStarted
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.network.node_health import NodeHealth
-from roundledger.protocol.api.stripes import UPLOAD_STRIPE
+from roundledger.protocol.api.stripes import GET_WEIGHTS, UPLOAD_STRIPE, ObjectRead
+from tests.aggregator.cluster import run_simulated
 from tests.client.scenarios import create_cluster
+from tests.client.test_session import NAMES, SILENT_MS, ScriptedTransport
 from tests.simulation.loop import wait_until
 
 
@@ -49,3 +52,19 @@ def test_silent_aggregator_stays_suspected_after_a_wait_for_its_turn():
     schedule.start_attempt("b", 1100)
     schedule.record_reply("b", 1110)
     assert suspects.is_suspected("a", 1110)
+
+
+@pytest.mark.parametrize("endpoint", [GET_WEIGHTS, UPLOAD_STRIPE], ids=lambda item: item.name)
+@run_simulated
+async def test_transfer_that_an_outage_lost_is_repeated_before_its_stall_timeout(endpoint):
+    transport = ScriptedTransport()
+    transport.latencies_ms = dict.fromkeys(NAMES, SILENT_MS)
+    session = Session(transport, NAMES, Random(0), affinity=0)
+    session.min_hedge_ms = 100
+    session.record_latency(endpoint.name, 1)
+    task = asyncio.create_task(session.call(NAMES[:3], endpoint, ObjectRead(0, 1, bytes(32))))
+    await asyncio.sleep(5)
+    transport.latencies_ms = dict.fromkeys(NAMES, 1)
+    done, _ = await asyncio.wait([task], timeout=10)
+    await task
+    assert done

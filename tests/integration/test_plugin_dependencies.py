@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+import sys
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from unittest.mock import patch
@@ -280,12 +281,7 @@ def test_content_of_an_unnamed_conda_dependency_decides(install_package, is_chan
     assert is_accepted != is_changed
 
 
-LACKS_DIGEST = pytest.mark.xfail(strict=True, raises=VerificationError, reason="no start digest")
-
-
-@pytest.mark.parametrize(
-    "name", ["'toy_table'", pytest.param("'toy_' + 'table'", marks=LACKS_DIGEST)]
-)
+@pytest.mark.parametrize("name", ["'toy_table'", "'toy_' + 'table'"])
 def test_new_link_to_a_dependency_without_a_record_stops_nothing(tmp_path, install_package, name):
     site = install_package(f"__import__({name}).load()")
     path = install_conda_table(site)
@@ -417,3 +413,20 @@ def test_fake_is_neither_struck_nor_final_while_the_referee_has_a_replaced_modul
     assert "varying_result" not in get_problems(status)
     log_text = (path / "logs/replica-0.log").read_text()
     assert "participant 0 is convicted" in log_text
+
+
+@pytest.mark.parametrize("change", ["overwrite", "delete", "add"])
+def test_change_of_an_unnamed_dependency_without_a_record_is_noticed(install_package, change):
+    site = install_package("__import__('toy_' + 'table').load()")
+    path = install_conda_table(site)
+    shutil.rmtree(site / "toy_table-1.dist-info")
+    guard, status = start_guard(), path.stat()
+    path.write_text(TABLE_LOADER.replace("100", "300") if change == "overwrite" else TABLE_LOADER)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    if change == "delete":
+        path.with_name("table").unlink()
+    elif change == "add":
+        path.with_name("other").touch()
+    exec("import toy_table", vars(sys.modules["toy"]))
+    with pytest.raises(VerificationError, match="no result is signed"):
+        guard.verify_unchanged()

@@ -169,3 +169,43 @@ async def test_gateway_relays_no_shared_read_under_an_address_with_a_backlog(has
     tasks = [start_as(address, relay.relay_request, endpoint, ItemRead(0)) for address in "ab"]
     *_, reply = await asyncio.gather(*backlog, *tasks, return_exceptions=True)
     assert reply == Reply(POSITION)
+
+
+@run_simulated
+async def test_backlog_at_another_gateway_delays_no_shared_read():
+    is_backlog_served = asyncio.Event()
+
+    async def call_node(_, endpoint, relayed, timeout_ms):
+        if relayed.address == "backlogged":
+            await is_backlog_served.wait()
+        return RelayReply(encode(Reply(POSITION)))
+
+    relay = Relay(SimpleNamespace(call=call_node), "replica-0")
+    endpoint = dataclasses.replace(GET_ITEM, reply_type=Reply)
+    tasks = [
+        start_as(address, relay.relay_request, endpoint, ItemRead(0))
+        for address in ("backlogged", "other")
+    ]
+    done, _ = await asyncio.wait(tasks[1:], timeout=4)
+    is_backlog_served.set()
+    await asyncio.gather(*tasks)
+    assert done
+
+
+@run_simulated
+async def test_slow_node_gets_few_repeats_of_a_shared_read():
+    addresses = []
+
+    async def call_node(_, endpoint, relayed, timeout_ms):
+        addresses.append(relayed.address)
+        if relayed.address == "99":
+            raise UnavailableError("too many slow requests are in progress for 99")
+        await asyncio.sleep(10)
+        return RelayReply(encode(Reply(POSITION)))
+
+    relay = Relay(SimpleNamespace(call=call_node), "replica-0")
+    endpoint = dataclasses.replace(GET_ITEM, reply_type=Reply)
+    await asyncio.gather(
+        *(start_as(str(index), relay.relay_request, endpoint, ItemRead(0)) for index in range(100))
+    )
+    assert addresses == ["0", "99", "98"]

@@ -14,6 +14,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from roundledger.client.duties.context import RunResources
+from roundledger.client.execution import memory_budget
 from roundledger.concurrency import TaskScope
 from roundledger.harness.behaviors import CorruptOperation
 from roundledger.network.http_transport import HttpTransport
@@ -33,6 +34,7 @@ from roundledger.protocol.upload_credentials import (
     list_witness_keys,
 )
 from roundledger.protocol.witnessing import GET_COSIGNATURE, CosignatureReply
+from roundledger.training.registry import load_program
 from roundledger.verify.watch import supervisor
 from roundledger.verify.watch.watcher import Depth, WatchSettings
 from tests.cluster.support import start_test_run
@@ -407,3 +409,25 @@ def test_witness_cosigns_every_round_across_a_rollback_and_a_failover(tmp_path):
     metrics = asyncio.run(run_scenario())
     assert metrics["checked_steps_total"] == metrics["checked_sums_total"] == 8
     assert metrics["rollbacks"] and not metrics["is_stopped"]
+
+
+def test_tensors_and_samples_share_the_memory_limit(witnessed, tmp_path):
+    recipe = RunDirectory(witnessed.path).read_run().manifest.recipe
+    weights_bytes = 4 * recipe.parameter_count
+    host_bytes = 2 * weights_bytes + load_program(recipe).fit_memory().execution_bytes
+
+    def run_watcher(spare_bytes, *options):
+        limit = Mock(return_value=memory_budget.PROCESS_BYTES + spare_bytes)
+        directory = tmp_path / "-".join(map(str, (spare_bytes, *options)))
+        with (
+            patch.object(memory_budget, "read_memory_limit_bytes", limit),
+            patch.object(supervisor, "read_memory_limit_bytes", limit, create=True),
+        ):
+            arguments = *witnessed.options, "--once", "--state-directory", directory, *options
+            return run_command("watch", *arguments)
+
+    assert "--depth updates needs" in run_watcher(weights_bytes).stderr
+    assert run_watcher(weights_bytes, "--depth", "ledger").returncode == 0
+    assert run_watcher(host_bytes, "--depth", "ledger", "--samples", 1).returncode == 0
+    limit_bytes = host_bytes + 2 * weights_bytes
+    assert run_watcher(limit_bytes, "--depth", "deltas", "--samples", 1).returncode == 5

@@ -7,7 +7,7 @@ be a replica that it refuses.
 
 import asyncio
 import logging
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from itertools import count
 from typing import Literal, NoReturn
@@ -87,10 +87,10 @@ class NodeTable:
         self,
         run: Run,
         node_disk: Disk | None,
-        peer_names: Collection[str],
+        node_urls: Mapping[str, str],
         problems: ProblemRegistry,
     ) -> None:
-        """`peer_names` are the nodes whose addresses this one has, and changes in place."""
+        """`node_urls` has the nodes whose addresses this one knows, and changes in place."""
         self.current = _merge_copies(run, copies := _read_copies(node_disk, run))
         # It changes in place, so a `Session` can hold it.
         self.voter_names = self.current.voter_names
@@ -98,7 +98,7 @@ class NodeTable:
         self.listeners: list[Callable[[], None]] = []
         self._run = run
         self._disk = node_disk
-        self._peer_names = peer_names
+        self._node_urls = node_urls
         self._problems = problems
         self._saved = self.current if copies[0] == copies[1] else None
         self._ledger_order_count = 0
@@ -123,7 +123,7 @@ class NodeTable:
             await wait_for_event(self._has_changed, RETRY_INTERVAL_MS)
             self._has_changed.clear()
             if not is_ready():
-                known_names = dict.fromkeys([*self.current.list_names(), *self._peer_names])
+                known_names = dict.fromkeys([*self.current.list_names(), *self._node_urls])
                 names = [name for name in known_names if name != own_name]
                 await self._fetch_orders(transport, names[turn % len(names)])
         raise ConfigurationError(f"the owner has removed {own_name} from the run")
@@ -148,7 +148,8 @@ class NodeTable:
             self._merge_orders(reply.orders)
 
     async def _list_orders(self, _: Empty) -> NodeOrdersReply:
-        return NodeOrdersReply(self.current.orders)
+        urls = tuple(self._node_urls[name] for name in self.voter_names if name in self._node_urls)
+        return NodeOrdersReply(self.current.orders, self._run.run_id, urls)
 
     def _merge_orders(self, orders: Iterable[Signed[Order]]) -> None:
         try:

@@ -7,6 +7,7 @@ not depend on how a file is read. See journal/unobserved-file-reads.md.
 import ast
 import math
 import os
+import pkgutil
 import re
 import sys
 import threading
@@ -95,6 +96,10 @@ class DependencyMonitor:
                 self._digests.update(_hash_unchanged_files(distribution.identities))
             for package_name in distribution.package_names:
                 self._providers[package_name].add(provider_name)
+        # The files of packages that no `RECORD` lists, by package name.
+        self._unlisted_packages = _read_unlisted_packages(self._providers.keys())
+        for identities in self._unlisted_packages.values():
+            self._digests.update(_hash_unchanged_files(identities))
         self._package_names: set[str] = set()
         self._unlisted_names: set[str] = set()
         # None: the file did not exist.
@@ -193,12 +198,18 @@ class DependencyMonitor:
         if self._providers[name]:
             return
         self._unlisted_names.add(name)
+        start_identities = self._unlisted_packages.get(name, {})
         for root in _find_package_roots(name):
             if is_named or self._monitor.is_installed(name, root.parent):
                 for path in _iterate_unlisted_files(root, import_times.get(name, math.inf)):
+                    if start_identities:  # A file that it lacked at the start is a change.
+                        self._watch_file(str(path), None)
+                        continue
                     self._watch_file(str(path), _find_identity(str(path)))
                     if str(path) not in self._digests and os.access(path, os.R_OK):
                         self._digests[str(path)] = hash_file(path)
+        for path_name, identity in start_identities.items():
+            self._watch_file(path_name, identity)
 
     def _watch_distribution(self, name: str) -> None:
         if not (distribution := self._unwatched.pop(name, None)):
@@ -273,6 +284,22 @@ def _read_distributions() -> dict[str, _Distribution]:
             installer not in ("pip", "uv") or any(record != digests for record in records),
         )
     return result
+
+
+def _read_unlisted_packages(listed_names: Collection[str]) -> dict[str, dict[str, FileIdentity]]:
+    """Search only directories of installers. That of a script may hold any amount of data."""
+    packages: dict[str, dict[str, FileIdentity]] = {}
+    for directory in dict.fromkeys(map(normalize_path, sys.path)):
+        if not any(directory.glob("*.dist-info")):
+            continue
+        for module in pkgutil.iter_modules([str(directory)]):
+            name = module.name
+            if name in listed_names or name in sys.modules or not is_third_party(name):
+                continue
+            for root in (item for item in _find_package_roots(name) if item.parent == directory):
+                paths = map(str, _iterate_unlisted_files(root, math.inf))
+                packages[name] = {i: identity for i in paths if (identity := _find_identity(i))}
+    return packages
 
 
 def _iterate_named_packages(paths: Collection[Path]) -> Iterator[str]:

@@ -231,8 +231,7 @@ class CallSchedule:
 
     def _find_repeated_attempt(self) -> tuple[str, float] | None:
         """The oldest attempt stays, in case the nodes are only slow. The others repeat in turn."""
-        is_endless = self._timing.retry_timeout_ms is None
-        if not (is_endless and self.policy.repeats_silent_attempts and len(self._start_ms) > 1):
+        if self._timing.retry_timeout_ms is not None or len(self._start_ms) <= 1:
             return None
         names = list(self._start_ms)
         silence_start_ms = max(self._start_ms[names[-1]], self._silence_start_ms)

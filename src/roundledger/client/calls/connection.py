@@ -1,25 +1,27 @@
 """Connects to a run over HTTP and verifies its manifest."""
 
+import asyncio
 from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from contextlib import asynccontextmanager, suppress
 from itertools import chain
 from random import Random
+from urllib.parse import urlsplit
 
 from roundledger.client.calls.nodes import apply_node_orders
 from roundledger.client.calls.reader import Reader
 from roundledger.client.calls.session import Session
-from roundledger.concurrency import run_concurrently
+from roundledger.concurrency import TaskScope, run_concurrently
 from roundledger.network.http_transport import HttpTransport
-from roundledger.network.tls import CertificateId, ServerTrust, select_valid_urls
+from roundledger.network.tls import CertificateId, ServerTrust, normalize_url, select_valid_urls
 from roundledger.protocol.api.common import Empty, Read
 from roundledger.protocol.api.reads import GET_RUN
 from roundledger.protocol.api.servers import GET_NODE_ORDERS
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
-from roundledger.protocol.manifest import Run, verify_manifest
+from roundledger.protocol.manifest import MAX_REPLICA_COUNT, Run, verify_manifest
 from roundledger.protocol.nodes import AddNode, RemoveNode
 from roundledger.protocol.orders import Action
-from roundledger.protocol.replies import NotFoundError, WrongNodeError
+from roundledger.protocol.replies import NotFoundError, UnavailableError, WrongNodeError
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import PublicKey, parse_public_key, verify_signature
 from roundledger.protocol.versions import (
@@ -49,7 +51,7 @@ class Connection(Reader):
         self.transport = transport
         self.run = run
         self.published_urls = published_urls
-        # The given URL that served the manifest.
+        # The URL that served the manifest: a given one, unless none of those serves.
         self.reached_url = reached_url
 
 
@@ -79,19 +81,33 @@ async def connect_run(
     async with HttpTransport(given_urls, trust, run_id=run_id) as transport:
         session = Session(transport, list(given_urls), Random(), retry_timeout_ms=retry_timeout_ms)
 
+        has_refused = asyncio.Event()
+
+        async def add_serving_replica(url: str) -> None:
+            await has_refused.wait()
+            if found_url := await _find_serving_replica(url, urls, trust, run_id):
+                transport.add_node_urls({found_url: found_url})
+                session.replica_names = [*session.replica_names, found_url]
+
         def handle_retry(error: Exception) -> None:
             _raise_version_error(error)
+            # Only a node's own error has a position.
+            if type(error) is UnavailableError and error.position:
+                has_refused.set()
             if on_retry:
                 on_retry(error)
 
         session.on_retry = handle_retry
         try:
-            source_name, reply = await session.select_replica(
-                GET_RUN,
-                Read(),
-                refusal_types=(NotFoundError, WrongNodeError),
-                refusal_count=len(urls),
-            )
+            async with TaskScope() as scope:
+                for url in urls:
+                    scope.create_task(add_serving_replica(url))
+                source_name, reply = await session.select_replica(
+                    GET_RUN,
+                    Read(),
+                    refusal_types=(NotFoundError, WrongNodeError),
+                    refusal_count=len(urls),
+                )
         except (NotFoundError, WrongNodeError) as error:
             if run_id and isinstance(error, WrongNodeError):
                 raise
@@ -110,6 +126,28 @@ async def connect_run(
         names_by_url = {transport.node_urls.get(name): name for name in names}
         session.replica_names = list(names_by_url.values())
         yield Connection(session, transport, run, node_urls, transport.node_urls[source_name])
+
+
+async def _find_serving_replica(
+    url: str, given_urls: Sequence[str], trust: ServerTrust, run_id: Digest | None
+) -> str | None:
+    """Return a URL outside `given_urls` that the node at `url` names, and that serves its run."""
+    with suppress(RoundledgerError):
+        async with HttpTransport({url: url}, trust, run_id=run_id) as transport:
+            reply = await transport.call(
+                url, GET_NODE_ORDERS, Empty(), timeout_ms=NODE_ORDERS_TIMEOUT_MS
+            )
+            # They are unsigned, so only a node without TLS, which is on loopback, may name such.
+            schemes = "https", urlsplit(normalize_url(url)).scheme
+            valid_urls = select_valid_urls({item: item for item in reply.replica_urls})
+            new_urls = set(map(normalize_url, valid_urls)) - set(map(normalize_url, given_urls))
+            names = [item for item in new_urls if urlsplit(item).scheme in schemes]
+            if names := names[:MAX_REPLICA_COUNT]:
+                transport.run_id = run_id or reply.run_id
+                transport.add_node_urls({name: name for name in names})
+                session = Session(transport, names, Random())
+                return (await session.select_replica(GET_RUN, Read()))[0]
+    return None
 
 
 async def find_added_replicas(

@@ -39,8 +39,6 @@ class RetryPolicy:
     # One node may hold a wrong value, so these are final only from `refusal_count` nodes, or all.
     refusal_types: tuple[type[RequestError], ...] = ()
     refusal_count: int = 0
-    # Whether a request is cheap enough to send again while every node is silent.
-    repeats_silent_attempts: bool = False
     # Its latency stands in until the endpoint has one of its own.
     similar_endpoint_name: str = ""
 
@@ -56,7 +54,7 @@ class RetryPolicy:
         return Reaction.RAISE
 
 
-_MESSAGE_POLICY = RetryPolicy(repeats_silent_attempts=True)
+_MESSAGE_POLICY = RetryPolicy()
 # Buffers hide an upload's progress, and a link that is slow for a delta is no faster for an update.
 _UPLOAD_POLICY = RetryPolicy(
     refusal_types=(InvalidRequestError,), refusal_count=2, similar_endpoint_name=GET_DELTA.name

@@ -26,15 +26,21 @@ class MemoryBudget(NamedTuple):
 
 
 def plan_memory(
-    program: Program, thread_count: int, cache_bytes: int | None, others: Sequence[Program] = ()
+    program: Program,
+    thread_count: int,
+    cache_bytes: int | None,
+    others: Sequence[Program] = (),
+    *,
+    other_bytes: int = 0,
 ) -> MemoryBudget:
     """Raise unless one execution fits for `program` and for each of the `others`, on their devices.
 
     Call it before they compute anything. The budget's `execution_count` is that of each device.
+    The process needs `other_bytes` for further work.
     """
     limit_bytes = read_memory_limit_bytes()
     weights_bytes = MIN_VERSION_COUNT * WEIGHT_BYTES * program.parameter_count
-    fixed_bytes = PROCESS_BYTES + max(weights_bytes, cache_bytes or 0)
+    fixed_bytes = PROCESS_BYTES + other_bytes + max(weights_bytes, cache_bytes or 0)
     needs = program.fit_memory()
     all_needs = [needs, *(item.fit_memory() for item in others)]
     execution_bytes = sum(item.execution_bytes for item in all_needs)

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.reads import build_read_route
 from roundledger.protocol.beacon import BeaconChain
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Message, Unsigned
 from roundledger.protocol.manifest import compute_majority
 from roundledger.protocol.node_set import NodeSet
@@ -17,6 +18,9 @@ from roundledger.protocol.signatures import NamedStatement, Signed
 class NodeOrdersReply(Message, frozen=True):
     # Those about nodes and replicas' keys that this node has seen in the ledger or at a peer.
     orders: tuple[Signed[Order], ...]
+    # For a client that knows only a replica which does not serve. The URLs are the voters'.
+    run_id: Digest | None = None
+    replica_urls: tuple[str, ...] = ()
 
 
 class BeaconDelivery(NamedStatement, frozen=True, kw_only=True):

@@ -16,8 +16,9 @@ from roundledger.client.calls.connection import Connection, connect_run, find_ad
 from roundledger.client.calls.nodes import apply_node_orders
 from roundledger.client.download.weights_cache import WeightsCache
 from roundledger.client.duties.context import RunResources
-from roundledger.client.execution.memory_budget import plan_memory
+from roundledger.client.execution.memory_budget import PROCESS_BYTES, plan_memory
 from roundledger.ledger.related_runs.ancestors import list_ancestor_statuses
+from roundledger.network.runtime import read_memory_limit_bytes
 from roundledger.network.tls import ServerTrust
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.reads import GET_RUN
@@ -26,6 +27,7 @@ from roundledger.protocol.encoding import NamedRecord, Record
 from roundledger.protocol.errors import ConfigurationError, ForkError, RoundledgerError
 from roundledger.protocol.manifest import ParentLink
 from roundledger.protocol.orders import HandOver
+from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.replies import UnavailableError, WrongNodeError
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import KEY_SEED_BYTES, KeySeed, PublicKey, verify_signature
@@ -35,6 +37,7 @@ from roundledger.storage.disk import FileDisk, StorageError
 from roundledger.storage.installed_programs import import_release, verify_installed_program
 from roundledger.storage.local_files import read_record_file, write_record_file
 from roundledger.storage.stamps import Stamp
+from roundledger.training.program import format_gib
 from roundledger.training.registry import load_program
 from roundledger.verify.checkpoints.checkpoint_files import LoadedCheckpoint
 from roundledger.verify.checkpoints.model_card import describe_ancestry
@@ -51,8 +54,14 @@ from roundledger.verify.watch.stored_findings import (
     read_finding,
     write_finding,
 )
-from roundledger.verify.watch.tensor_check import WrongResultError
-from roundledger.verify.watch.watcher import STAMP_NAME, Watcher, WatchSettings, read_checked_round
+from roundledger.verify.watch.tensor_check import WrongResultError, estimate_check_bytes
+from roundledger.verify.watch.watcher import (
+    STAMP_NAME,
+    Depth,
+    Watcher,
+    WatchSettings,
+    read_checked_round,
+)
 
 KEY_NAME = "witness.key"
 LOCATION_NAME = "location.bin"
@@ -351,7 +360,8 @@ class Supervisor:
         run, settings, start = connection.run, self._settings.watch, self._start
         if len(self._location.run_ids) > 1:
             settings = replace(settings, start_round=0)
-        sampler = await asyncio.to_thread(self._create_sampler, connection)
+        check_bytes = _fit_tensor_check(run.manifest.recipe, settings.depth)
+        sampler = await asyncio.to_thread(self._create_sampler, connection, check_bytes)
         watcher = Watcher(run, self.disk, settings, self.counts, sampler)
         if settings.is_witness:
             key = load_witness_key(self._directory)
@@ -360,7 +370,7 @@ class Supervisor:
         logger.info("watching run %s", run.run_id.hex())
         return watcher
 
-    def _create_sampler(self, connection: Connection) -> Sampler | None:
+    def _create_sampler(self, connection: Connection, check_bytes: int) -> Sampler | None:
         """Return None if this machine lacks the program or the memory, or fails the self-test."""
         run, settings = connection.run, self._settings
         manifest = run.manifest
@@ -369,7 +379,8 @@ class Supervisor:
         try:
             import_release(manifest.recipe.program.name)
             program = load_program(manifest.recipe, settings.device)
-            cache = WeightsCache(manifest.recipe, plan_memory(program, 1, None).cache_bytes)
+            budget = plan_memory(program, 1, None, other_bytes=check_bytes)
+            cache = WeightsCache(manifest.recipe, budget.cache_bytes)
             resources = RunResources(run, connection.published_urls, cache, program.device)
             digests = manifest.program_digest, manifest.extensions.self_test_digests
             verify_installed_program(resources.program, *digests)
@@ -495,3 +506,16 @@ async def _fetch_referee_names(connection: Connection) -> list[str]:
     names = NodeRole.REFEREE.select_names(urls)
     connection.transport.add_node_urls({name: urls[name] for name in names})
     return names
+
+
+def _fit_tensor_check(recipe: Recipe, depth: Depth) -> int:
+    """Return the memory of the `TensorCheck`, or raise `ConfigurationError` if it does not fit."""
+    if depth is Depth.LEDGER:
+        return 0
+    check_bytes = estimate_check_bytes(recipe, reads_updates=depth is Depth.UPDATES)
+    if (needed_bytes := PROCESS_BYTES + check_bytes) > (limit_bytes := read_memory_limit_bytes()):
+        raise ConfigurationError(
+            f"--depth {depth} needs {format_gib(needed_bytes)} of main memory, but this machine or "
+            f"its container has {format_gib(limit_bytes)}; pass a lower --depth"
+        )
+    return check_bytes

@@ -21,13 +21,15 @@ from roundledger.protocol.encoding import MEBIBYTE, Buffer
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.manifest import Manifest
-from roundledger.protocol.recipe import Recipe
+from roundledger.protocol.recipe import WEIGHT_BYTES, Recipe
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.training.aggregation import (
+    TOTAL_WIDTHS,
     StripeState,
     StripeSum,
     advance_stripe,
     apply_delta,
+    count_optimizer_bytes,
     deserialize_weights,
     hash_weights,
     serialize_weights,
@@ -67,6 +69,17 @@ class _StripeReport(NamedTuple):
     payload_digests: tuple[Digest, ...] | None
     # False if they are invalid or have another sum. The stripe then has not advanced.
     is_committed: bool
+
+
+def estimate_check_bytes(recipe: Recipe, reads_updates: bool) -> int:
+    """Count every stripe's state. One in progress also has its next state, a download and a sum."""
+    sizes = sorted(len(recipe.get_stripe_range(index)) for index in range(recipe.stripe_count))
+    active_count = sum(sizes[-MAX_PARALLEL_STRIPES:])
+    state_count = recipe.parameter_count + active_count
+    byte_count = WEIGHT_BYTES * (state_count + active_count)
+    if reads_updates:
+        byte_count += count_optimizer_bytes(recipe, state_count) + max(TOTAL_WIDTHS) * active_count
+    return byte_count
 
 
 class _UpdateSummer:
