@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.mutation import interpreted_rules
 from tests.mutation.mutants import SOURCE_DIRECTORY, list_mutants
 from tests.mutation.runner import MutationPlugin
 
@@ -30,6 +31,9 @@ def parse_arguments():
         "--results", type=Path, help="a JSON file of outcomes; a later run skips its killed mutants"
     )
     parser.add_argument("--skip-explained", action="store_true", help="do not run known survivors")
+    parser.add_argument(
+        "--interpret-rules", action="store_true", help="run the ledger's compiled rules as Python"
+    )
     arguments = parser.parse_args()
     for source in arguments.sources:
         if not (SOURCE_DIRECTORY / source).exists():
@@ -70,7 +74,8 @@ def main():
             pending, arguments.process_count, arguments.budget_seconds, record_outcome
         )
         options = ["-qq", "--capture=sys", "--tb=no", "--timeout=0", "-p", "no:cacheprovider"]
-        if exit_status := pytest.main([*options, *arguments.tests], [plugin]):
+        plugins = [plugin, interpreted_rules] if arguments.interpret_rules else [plugin]
+        if exit_status := pytest.main([*options, *arguments.tests], plugins):
             return exit_status
     for mutant in mutants:
         if classify_mutant(mutant) == "unexplained":
