@@ -159,6 +159,8 @@ class Leader:
             return await self._commit_request(request)
 
     async def _commit_request(self, request: nodes.ProposeRequest) -> nodes.ProposeReply:
+        # The planner would otherwise take all the room that a slow disk makes.
+        await self._log.wait_for_room(PEER_TIMEOUT_MS)
         await self._draw_gate.wait_for_turn(request.command)
         planner = await self._wait_for_planner()
         state = self._applier.state

@@ -105,6 +105,13 @@ class ReplicatedLog(LogView):
         """Wait for a new term, leader, availability, commit index or applied index."""
         return self._changed.wait()
 
+    async def wait_for_room(self, timeout_ms: int) -> None:
+        """Return once few enough entries await the disk for `propose`, or after `timeout_ms`."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_ms / 1000):
+                while self._core.log.is_backlogged:
+                    await self._wait_for_flush()
+
     def propose(self, payloads: Sequence[bytes], expected_term: int) -> int:
         """Append `payloads` and return the index of the last, or raise `UnavailableError`.
 
