@@ -20,6 +20,7 @@ from roundledger.protocol.rpc import caller_address
 from roundledger.server.replica.admission import queue, sign_up
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.loop import CURRENT_PROCESS, SimulatedLoop, wait_until
+from tests.support.known_issues import expect_failure
 from tests.support.links import build_application, build_link_token, build_party_enrollment
 from tests.support.runs import build_test_run, derive_key
 
@@ -271,5 +272,18 @@ def test_flood_of_one_link_leaves_room_for_the_applicants_of_another(monkeypatch
             *(f"flood {number}" for number in range(4)),
             *(f"honest {number}" for number in range(900, 904)),
         ]
+
+    run_scenario(check_flood)
+
+
+@expect_failure("an applicant looks like any address of the flood", UnavailableError)
+def test_flood_of_a_link_leaves_room_for_its_own_applicant(monkeypatch):
+    monkeypatch.setattr(queue, "MAX_APPLICATION_COUNT", 8)
+
+    async def check_flood(cluster, _):
+        for number in range(16):
+            with suppress(UnavailableError):
+                await apply_from(cluster, f"flood {number}", create_application(number))
+        await apply_from(cluster, "honest", create_application(900))
 
     run_scenario(check_flood)
