@@ -196,3 +196,23 @@ def test_appointment_has_no_pending_header_judged_again(monkeypatch):
         return judge.call_count
 
     assert SimulatedLoop().run(count_judgements()) == 0
+
+
+def test_entry_copies_no_pending_update_before_the_next_reconciliation():
+    """After a start, every stored update is pending while thousands of verdicts are applied."""
+
+    async def apply_conviction(host_count):
+        script = create_recomputed_script(host_count)
+        ledger = create_ledger_view(script)
+        pending, log_index = PendingUpdates(ledger, Mock()), script.state.log_index
+        headers = [script.build_header(index) for index in range(1, host_count)]
+        updates = [pending.register(header, log_index) for header in headers]
+        await pending.reconcile()
+        script.convict_participant(5)
+        ledger.entry_listeners[0](SimpleNamespace(command=None))
+        assert not pending._unjudged
+        await pending.reconcile()
+        resolved = [item.header for item in updates if item.stage is Stage.RESOLVED]
+        assert script.build_header(5) in resolved
+
+    SimulatedLoop().run(apply_conviction(30))

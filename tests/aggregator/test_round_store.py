@@ -1,6 +1,7 @@
 import asyncio
 import gc
 import weakref
+from unittest.mock import Mock
 
 import psutil
 import pytest
@@ -108,6 +109,18 @@ def test_write_to_a_segment_that_changed_while_closed_reports_damage(tmp_path, i
         assert await create_store(FileDisk(tmp_path)).recover() == [build_update(1).label.identity]
 
     asyncio.run(scenario())
+
+
+@run_simulated
+async def test_incomplete_seal_is_listed_again_only_after_its_missing_update_arrives():
+    store, updates = create_store(MemoryDisk()), [build_update(index) for index in range(4)]
+    list_digests = Mock(return_value=[update.label.digest for update in updates])
+    for update in updates:
+        assert not store.holds_seal(1, 7, list_digests)
+        await store.store([update])
+    assert store.holds_seal(1, 7, list_digests) and list_digests.call_count == 2
+    assert not store.holds_seal(1, 8, lambda: [bytes(32)])
+    assert store.holds_seal(1, 9, list_digests)
 
 
 @run_simulated

@@ -1,6 +1,7 @@
 """A follower whose replies the test supplies."""
 
 import asyncio
+from itertools import pairwise
 
 import pytest
 from msgspec import structs
@@ -10,6 +11,7 @@ from roundledger.protocol.api import nodes
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.errors import CorruptMemoryError
 from roundledger.protocol.replies import InvalidRequestError, Position, UnavailableError
+from roundledger.server.follower import ENTRIES_PER_ITERATION
 from tests.replica.cluster import ScriptedAggregator, simulate
 from tests.replica.test_state_checks import build_check
 from tests.replica.test_wrong_values import corrupt_lineage_count
@@ -25,8 +27,21 @@ def stop_follower(cluster):
 async def test_partial_or_old_reply_neither_makes_it_current_nor_changes_its_leader(cluster):
     follower = stop_follower(cluster)
     follower._caught_up_ms, leader_name = None, follower.leader_name
-    follower._apply_reply(nodes.FollowReply(Position(0, 10**6), (), "replica-9", 0))
+    await follower._apply_reply(nodes.FollowReply(Position(0, 10**6), (), "replica-9", 0))
     assert not follower.is_current and follower.leader_name == leader_name
+
+
+@simulate()
+async def test_long_reply_is_applied_over_several_iterations(cluster):
+    follower, entry_count = stop_follower(cluster), 3 * ENTRIES_PER_ITERATION
+    first_index, payloads = follower.state.log_index, (b"",) * entry_count
+    reply = nodes.FollowReply(Position(0, first_index + entry_count), payloads, "replica-0", 1)
+    task, indexes = asyncio.create_task(follower._apply_reply(reply)), [first_index]
+    while not task.done():
+        await asyncio.sleep(0)
+        indexes.append(follower.state.log_index)
+    assert indexes[-1] == first_index + entry_count
+    assert max(after - before for before, after in pairwise(indexes)) == ENTRIES_PER_ITERATION
 
 
 @simulate()
@@ -34,7 +49,7 @@ async def test_digest_of_another_release_is_not_compared(cluster):
     follower = stop_follower(cluster)
     position = Position(0, follower.state.log_index + 1)
     check = build_check(position.log_index)
-    follower._apply_reply(nodes.FollowReply(position, (b"",), "replica-0", 1, check))
+    await follower._apply_reply(nodes.FollowReply(position, (b"",), "replica-0", 1, check))
     assert follower.is_current
 
 
@@ -98,7 +113,7 @@ async def test_state_that_reloads_do_not_repair_ends_the_process(cluster):
         await follower._load_snapshot(name)
         position = Position(0, follower.state.log_index + 1)
         check = nodes.StateCheck(**structs.asdict(build_check(position.log_index)) | fields)
-        follower._apply_reply(nodes.FollowReply(position, (b"",), name, 1, check))
+        await follower._apply_reply(nodes.FollowReply(position, (b"",), name, 1, check))
         follower._applied_index = 0
 
     fields = {"layout_digest": compute_layout_digest(), "checksum": 0}

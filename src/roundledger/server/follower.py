@@ -44,6 +44,8 @@ ANNOUNCEMENT_INTERVAL_MS = 1_000
 MAX_STALENESS_MS = 2_000
 # A follower that is further behind loads a snapshot instead of applying entries.
 MAX_LAG_ENTRIES = 2_000
+# In a large fleet, a verdict takes milliseconds to apply.
+ENTRIES_PER_ITERATION = 64
 # A state that is wrong more often points to a wrong value outside it, which no reload replaces.
 MAX_RELOAD_COUNT = 2
 
@@ -242,7 +244,7 @@ class LedgerFollower:
         min_margin_ms = max(self._min_margin_ms, ROUND_TRIPS_PER_MARGIN * self._round_trip_ms)
         self._poll_margin_ms = max(min_margin_ms, self._poll_margin_ms * 31 // 32)
         self._replica_names.sort(key=lambda other_name: other_name != reply.leader_name)
-        self._apply_reply(reply)
+        await self._apply_reply(reply)
         self._problems.clear_problem("ledger_unreadable")
         if self._anchor.is_unverified:
             result = await self._check_anchor(name, self._anchor.get_check())
@@ -331,7 +333,7 @@ class LedgerFollower:
             listener()
         self._changes.notify()
 
-    def _apply_reply(self, reply: nodes.FollowReply) -> None:
+    async def _apply_reply(self, reply: nodes.FollowReply) -> None:
         if reply.entries or reply.leadership_id > self.leadership_id or not self.is_current:
             self._changes.notify()
         if reply.leadership_id >= self.leadership_id:
@@ -341,7 +343,10 @@ class LedgerFollower:
             self.leader_name, self.leadership_id = reply.leader_name, reply.leadership_id
         numbered = list(enumerate(reply.entries, self._applied_index + 1))
         check_index = max((index for index, payload in numbered if not payload), default=0)
-        for log_index, encoded_entry in numbered:
+        for offset, (log_index, encoded_entry) in enumerate(numbered):
+            if offset and offset % ENTRIES_PER_ITERATION == 0:
+                await asyncio.sleep(0)
+                self._changes.notify()
             outcome = apply_entry(self.state, encoded_entry)
             self._applied_index = log_index
             if log_index == check_index:

@@ -102,6 +102,8 @@ class PendingUpdates:
         self.updates: dict[_Key, PendingUpdate] = {}
         # Those that are new, or that an entry may have affected since they were judged.
         self._unjudged: dict[_Key, PendingUpdate] = {}
+        # Whether an entry may have affected all. Thousands of entries can precede one `reconcile`.
+        self._is_outdated = False
         ledger.entry_listeners.append(self._observe_entry)
         ledger.reset_listeners.append(self._observe_reset)
 
@@ -141,6 +143,9 @@ class PendingUpdates:
 
     async def reconcile(self) -> None:
         """Resolve the headers that are no longer admissible. Those not accepted are evidence."""
+        if self._is_outdated:
+            self._is_outdated = False
+            self._unjudged.update(self.updates)
         keys = list(self._unjudged)
         for start in range(0, len(keys), HEADERS_PER_ITERATION):
             if start:
@@ -167,14 +172,14 @@ class PendingUpdates:
         self.updates.pop(key).enter_stage(Stage.RESOLVED)
 
     def _observe_reset(self) -> None:
-        self._unjudged.update(self.updates)
+        self._is_outdated = True
 
     def _observe_entry(self, outcome: Outcome) -> None:
         state, command = self._ledger.state, outcome.command
         if isinstance(command, _NEUTRAL_COMMANDS):
             return
         if not isinstance(command, commands.Accept):
-            self._unjudged.update(self.updates)
+            self._is_outdated = True
             return
         for signed in command.headers:
             slot = signed.body.slot

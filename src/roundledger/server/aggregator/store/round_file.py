@@ -46,6 +46,9 @@ class RoundFile:
         self.held_seal_index: int | None = None
         # The same for the slots' contributions with a lower id. No vote on a seal relies on it.
         self.unchecked_id = 0
+        # A seal that was incomplete, and the last of its updates that `extents` lacked.
+        self.incomplete_seal_index: int | None = None
+        self.missing_digest: Digest | None = None
         self._disk = disk
         self._on_stored = on_stored
         # None while `segment` is open.

@@ -109,15 +109,22 @@ class RoundStore:
     def holds_seal(
         self, round_number: int, seal_index: int, list_digests: Callable[[], Iterable[Digest]]
     ) -> bool:
-        """Return whether all digests of a seal are stored. A positive answer is cached."""
+        """Return whether all digests of a seal are stored.
+
+        Listing them decodes the round's headers, so both answers are cached.
+        """
         file = self._files.get(round_number)
         if file is None:
             return False
-        if file.held_seal_index != seal_index and all(
-            map(file.extents.__contains__, list_digests())
-        ):
-            file.held_seal_index = seal_index
-        return file.held_seal_index == seal_index
+        if file.held_seal_index == seal_index:
+            return True
+        if file.incomplete_seal_index == seal_index and file.missing_digest not in file.extents:
+            return False
+        if missing_digests := [digest for digest in list_digests() if digest not in file.extents]:
+            file.incomplete_seal_index, file.missing_digest = seal_index, missing_digests[-1]
+            return False
+        file.held_seal_index = seal_index
+        return True
 
     def holds_accepted(self, round_: Round) -> bool:
         """Return whether the filled slots' updates are stored. Each stored one is checked once."""
