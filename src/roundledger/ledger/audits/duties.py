@@ -3,16 +3,13 @@
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 
-import numpy as np
-
 from roundledger.ledger.audits import eligibility
 from roundledger.ledger.audits.final_audits import iterate_referee_targets
 from roundledger.ledger.audits.lifecycle import AUDIT_PRIORITIES
-from roundledger.ledger.audits.state import Audit
 from roundledger.ledger.audits.version1 import assignment
 from roundledger.ledger.audits.version1.offers import list_offers
 from roundledger.ledger.state import LedgerState, Round
-from roundledger.ledger.table.layout import MISSING, KindCode, Location, ReasonCode, RowSet, Status
+from roundledger.ledger.table.layout import MISSING, KindCode, ReasonCode, RowSet, Status
 from roundledger.ledger.table.storage import Table, read_column
 from roundledger.ledger.table.views import REASONS
 from roundledger.protocol.api.participation import AuditTask
@@ -191,26 +188,4 @@ def list_referee_audits(state: LedgerState) -> tuple[AuditTask, ...]:
         tasks
         + tuple(map(_build_final_task, audits.rechecks))
         + tuple(map(_build_final_task, iterate_referee_targets(state)))
-    )
-
-
-def list_reassigned_audits(state: LedgerState, min_count: int) -> list[Audit]:
-    """Return the required audits with `min_count` timeouts or version 1 assignees, oldest first."""
-    table = state.table
-    rows = table.list_members(RowSet.PENDING)
-    rows = rows[table.arrays.orders[RowSet.REQUIRED.value, rows] != 0]
-    status = Status.ASSIGNED if state.rules.draws_at_acceptance else Status.OFFERED
-    offsets, assignments = table.list_assignments(rows, status)
-    offsets = offsets[assignments["is_expired"] | (status is Status.OFFERED)]
-    rows = rows[np.bincount(offsets, minlength=len(rows)) >= min_count]
-    return list(map(state.audits.get_audit, table.list_ids(rows)))
-
-
-def find_latest_passes(state: LedgerState) -> dict[ParticipantIndex, ContributionId]:
-    """Return the highest id of a filled slot that each auditor has passed."""
-    table = state.table
-    rows = np.flatnonzero(table.contributions["location"] == Location.SLOT.value)
-    offsets, passes = table.list_assignments(rows, Status.COUNTED)
-    return dict(
-        zip(table.list_indexes(passes["auditor"]), table.list_ids(rows[offsets]), strict=True)
     )

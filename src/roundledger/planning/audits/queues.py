@@ -10,6 +10,15 @@ from roundledger.ledger.table.storage import Table
 
 # Per host: the required audits that are pending in a fleet that has idle time.
 USUAL_PENDING_COUNT = 1.5
+MIN_BATCH_COUNT = 4096
+
+
+def compute_max_batch_count(state: LedgerState) -> int:
+    """Return how many audits one entry draws or times out, at least those of one round.
+
+    An entry for a large fleet's whole backlog would stall the leader until an election.
+    """
+    return max(MIN_BATCH_COUNT, len(state.active_hosts))
 
 
 class QueuedAudits(NamedTuple):

@@ -8,10 +8,15 @@ from roundledger.ledger.state import LedgerState, Round
 from roundledger.ledger.table.layout import Floats, Integers, Mask, ReasonCode, RowSet
 from roundledger.planning.audits.devices import DeviceEstimator
 from roundledger.planning.audits.pacing import BACKLOG_MARGIN
-from roundledger.planning.audits.queues import QueuedAudits, list_queued_audits, select_unanswered
+from roundledger.planning.audits.queues import (
+    QueuedAudits,
+    compute_max_batch_count,
+    list_queued_audits,
+    select_unanswered,
+)
 from roundledger.protocol.draws import AuditTimeout, UpdateAuditors
 from roundledger.protocol.entries import ApplyOrder, Command
-from roundledger.protocol.identifiers import ContributionId, ParticipantIndex
+from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.orders import AmendTiming
 
 # An auditor that keeps answering may be overdue by this many round lengths, or by the second
@@ -31,6 +36,8 @@ STRAGGLER_SHARE, LAST_STRAGGLER_SHARE = 0.1, 0.05
 LAST_REPEAT_PERCENT = 4
 # So does any old repeat of a key whose slots and passes fill less than this share of its time.
 MIN_UTILIZATION = 0.5
+_AUDITOR_ROW_BITS = 24
+_NO_INTEGERS: Integers = np.zeros(0, np.int64)
 
 
 class TimeoutPlanner:
@@ -42,8 +49,8 @@ class TimeoutPlanner:
         self._state = state
         self._estimator = estimator
         self._departure_times_ms: dict[ParticipantIndex, int] = {}
-        # By contribution id and auditor row, for the overdue audits.
-        self._check_times_ms: dict[tuple[ContributionId, int], int] = {}
+        # Of each overdue assignment: its contribution id with its auditor row, and its next check.
+        self._overdue_keys = self._check_times_ms = _NO_INTEGERS
         self._next_check_ms = 0
 
     def observe_command(self, command: Command) -> None:
@@ -53,7 +60,7 @@ class TimeoutPlanner:
                 for index in online:
                     self._departure_times_ms.pop(index, None)
             case ApplyOrder(order) if isinstance(order.body.action, AmendTiming):
-                self._check_times_ms, self._next_check_ms = {}, 0
+                self._overdue_keys, self._next_check_ms = _NO_INTEGERS, 0
 
     def plan_timeouts(self, time_ms: int) -> tuple[AuditTimeout, ...]:
         if time_ms < self._next_check_ms:
@@ -111,13 +118,14 @@ class TimeoutPlanner:
         times_ms = queued.assignments["time_ms"][offsets] + timeout_ms
         overdue = np.flatnonzero(times_ms <= time_ms)
         rows, auditors = queued.rows[offsets[overdue]], queued.auditors[offsets[overdue]]
-        keys = list(zip(state.table.list_ids(rows), auditors.tolist(), strict=True))
-        times_ms[overdue] = list(map(self._check_times_ms.get, keys, times_ms[overdue].tolist()))
+        keys = ((rows + state.table.first_id) << _AUDITOR_ROW_BITS) + auditors
+        _, checked, previous = np.intersect1d(keys, self._overdue_keys, return_indices=True)
+        times_ms[overdue[checked]] = self._check_times_ms[previous]
         indexes = state.table.participants["participant_index"][auditors]
         ranking = overdue[np.lexsort((indexes, rows, times_ms[overdue]))]
-        due = ranking[times_ms[ranking] <= time_ms]
+        due = ranking[times_ms[ranking] <= time_ms][: compute_max_batch_count(state)]
         times_ms[due] = time_ms + max(1, timeout_ms // CHECKS_PER_TIMEOUT)
-        self._check_times_ms = dict(zip(keys, times_ms[overdue].tolist(), strict=True))
+        self._overdue_keys, self._check_times_ms = keys, times_ms[overdue]
         self._next_check_ms = int(times_ms.min(initial=state.time_ms + timeout_ms))
         return np.asarray(offsets[due])
 

@@ -36,6 +36,7 @@ from roundledger.planning.audits.base import (
 )
 from roundledger.planning.audits.devices import DeviceEstimator
 from roundledger.planning.audits.idle_work import IdleWork
+from roundledger.planning.audits.queues import compute_max_batch_count
 from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.draws import (
@@ -78,6 +79,8 @@ class AcceptanceDrawPlanner(AuditPlanner):
         # The log index of the latest draw of blocks. Some hosts' blocks end at every seal.
         self._block_draw_index = 0
         self._lacks_standing_passes = False
+        # After full batches, the next skips this many unassigned audits that got no auditor.
+        self._unassigned_offset = 0
 
     def observe_entry(self, outcome: Outcome) -> bool:
         if outcome.command and outcome.rejection is None:
@@ -192,9 +195,11 @@ class AcceptanceDrawPlanner(AuditPlanner):
     def _draw_auditors(
         self, time_ms: int, selected: Integers, reasons: Integers, capacity: FreeCapacity | None
     ) -> list[Draw]:
-        """Draw for the unassigned audits, and for those that `selected` starts for `reasons`."""
+        """Draw for a batch of unassigned audits, and for those that `selected` starts."""
         table, contributions = self._state.table, self._state.table.contributions
-        unassigned = table.list_members(RowSet.UNASSIGNED)
+        offset, self._unassigned_offset = self._unassigned_offset, 0
+        max_count = compute_max_batch_count(self._state)
+        unassigned = table.list_members(RowSet.UNASSIGNED)[offset : offset + max_count]
         if is_pool_depleted(self._state.audits.pool) or not len(unassigned) + len(selected):
             return []
         is_new = contributions["reason"][selected] == ReasonCode.NONE.value
@@ -212,6 +217,8 @@ class AcceptanceDrawPlanner(AuditPlanner):
             )
             draws = [draws[i] for i in is_balanced.argsort(kind="stable").argsort().tolist()]
         is_drawn = np.array([bool(draw.auditor_indexes) for draw in draws], bool)
+        if len(unassigned) == max_count:
+            self._unassigned_offset = offset + int(np.count_nonzero(~is_drawn[:max_count]))
         is_first = is_drawn & (reasons <= ReasonCode.SCREEN.value)
         is_unanswered = is_first & (contributions["attempt"][rows] == 0)
         self._idle_work.add_unanswered(rows[is_unanswered], time_ms)

@@ -4,11 +4,10 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from roundledger.ledger.audits.duties import find_latest_passes, list_reassigned_audits
 from roundledger.ledger.state import LedgerState, Round
-from roundledger.ledger.table.layout import Integers, RowSet, Status
+from roundledger.ledger.table.layout import MISSING, Integers, Location, RowSet, Status
+from roundledger.ledger.table.storage import Table
 from roundledger.protocol.contributions import SignedHeader
-from roundledger.protocol.identifiers import ContributionId, ParticipantIndex
 from roundledger.protocol.manifest import MILLION
 
 # A skipped audit has timed out at its auditor and all three replacements, if that many exist.
@@ -74,21 +73,41 @@ def iterate_skipped_audits(state: LedgerState) -> Iterator[SignedHeader]:
     The program may raise on such a slot, and then no reassignment helps. Auditors that have
     paused pass nothing, so their work does not reach the referee.
     """
-    pass_ids: dict[ParticipantIndex, ContributionId] | None = None
+    table = state.table
     min_late_count = max(
         MIN_SKIPPING_AUDITORS, min(MIN_LATE_AUDITORS, len(state.active_auditors) - 1)
     )
-    for audit in list_reassigned_audits(state, min_late_count):
-        late_indexes = [index for index, item in audit.assignments.items() if item.is_expired]
-        # In version 1, an audit that every live auditor has had is reassigned as soon as it is due.
-        is_circulating = len(audit.assignees) >= len(state.audits.capacities)
-        is_late = is_circulating or state.time_ms >= audit.deadline_ms
-        late_indexes += audit.assignees[: None if is_late else -1]
-        if not audit.is_required or len(set(late_indexes)) < min_late_count:
-            continue
-        pass_ids = find_latest_passes(state) if pass_ids is None else pass_ids
-        active_count = sum(
-            pass_ids.get(index, 0) > audit.contribution_id for index in set(late_indexes)
-        )
-        if active_count >= MIN_SKIPPING_AUDITORS:
-            yield audit.signed_header
+    rows = table.list_members(RowSet.PENDING)
+    rows = rows[table.arrays.orders[RowSet.REQUIRED.value, rows] != 0]
+    offsets, auditors = _list_late_auditors(state, rows)
+    is_late = np.bincount(offsets, minlength=len(rows)) >= min_late_count
+    if not is_late.any():
+        return
+    is_skipping = _find_latest_passes(table)[auditors] > rows[offsets]
+    skipping_counts = np.bincount(offsets[is_skipping], minlength=len(rows))
+    for key in table.list_ids(rows[is_late & (skipping_counts >= MIN_SKIPPING_AUDITORS)]):
+        yield state.audits.get_audit(key).signed_header
+
+
+def _list_late_auditors(state: LedgerState, rows: Integers) -> tuple[Integers, Integers]:
+    """Return distinct pairs of an offset into `rows` and a participant row."""
+    table = state.table
+    if state.rules.draws_at_acceptance:
+        offsets, assignments = table.list_assignments(rows, Status.ASSIGNED)
+        return offsets[assignments["is_expired"]], assignments["auditor"][assignments["is_expired"]]
+    offsets, offers = table.list_assignments(rows, Status.OFFERED)
+    is_replaced = np.diff(offsets, append=len(rows)) == 0
+    # An audit that every live auditor has had is reassigned as soon as it is due.
+    is_circulating = np.bincount(offsets)[offsets] >= len(state.audits.capacities)
+    is_late = is_replaced | is_circulating | (offers["time_ms"] <= state.time_ms)
+    pairs = np.unique([offsets[is_late], offers["auditor"][is_late]], axis=1)
+    return pairs[0], pairs[1]
+
+
+def _find_latest_passes(table: Table) -> Integers:
+    """Return, by participant row, the highest row of a filled slot that the key has passed."""
+    rows = np.flatnonzero(table.contributions["location"] == Location.SLOT.value)
+    offsets, passes = table.list_assignments(rows, Status.COUNTED)
+    latest_rows = np.full(len(table.participants), MISSING)
+    np.maximum.at(latest_rows, passes["auditor"], rows[offsets])
+    return latest_rows
