@@ -333,8 +333,13 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
 
     def _write_frame(self, call_id: int, kind: FrameKind, *parts: Buffer) -> None:
         if self.close_reason is None and not self._transport.is_closing():
-            header = FRAME_HEADER.pack(sum(map(len, parts)), call_id, kind)
-            self._transport.writelines((header, *filter(None, parts)))
+            payload_bytes = sum(map(len, parts))
+            buffers = [FRAME_HEADER.pack(payload_bytes, call_id, kind), *filter(None, parts)]
+            # Each buffer is at least one TLS record, and for each record both ends release the
+            # interpreter lock. A busy thread then keeps it for a switch interval.
+            if payload_bytes <= len(parts) * SMALL_MESSAGE_BYTES:
+                buffers = [b"".join(buffers)]
+            self._transport.writelines(buffers)
             self._idle_tick_count = 0
 
     def _continue_writing(self) -> None:
@@ -372,7 +377,8 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
 
     def _observe_delivery(self) -> None:
         """On a full link, a fragment can take longer than a call's timeout to leave the kernel."""
-        tcp_socket = self._transport.get_extra_info("socket")
+        if (tcp_socket := self._transport.get_extra_info("socket")) is None:
+            return  # A TLS transport drops it one iteration before `connection_lost`.
         before, after = self._tick_statistics, read_statistics(tcp_socket)
         self._has_large_output = bool(after and after.unsent_bytes) or (
             self.loop.time() < self._last_send_time + self._settings.silence_timeout_ms / 1000
