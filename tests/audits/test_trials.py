@@ -16,6 +16,7 @@ from tests.audits.test_presumptions import list_violations
 from tests.audits.test_probation import FAULTY, create_script, get_status, start_probation
 from tests.ledger.script import compute_result
 from tests.oracle.test_transition import compare_transitions
+from tests.replica.test_planner import ScriptedLeader
 
 OTHERS = (1, 2, 3)
 
@@ -107,6 +108,19 @@ def test_round_that_needs_the_key_waits_for_its_trial_only_until_the_deadline(mo
     header, deadline_ms = script.build_header(FAULTY).body, script.state.open_round.deadline_ms
     assert must_await_trial(script.state, header, deadline_ms - 1)
     assert not must_await_trial(script.state, header, deadline_ms)
+
+
+@pytest.mark.parametrize("other_indexes", [OTHERS, ()])
+def test_headers_that_arrive_together_at_the_deadline_skip_no_trial(other_indexes):
+    script = create_script()
+    start_probation(script)
+    script.time_ms = script.open_round().deadline_ms
+    script.apply(entries.Tick())
+    leader = ScriptedLeader(script)
+    leader.add_reports(headers=map(script.build_header, (FAULTY, *other_indexes)))
+    round_ = script.state.open_round
+    assert entries.Accept in leader.apply_plan()
+    assert set(round_.filled_slots) == set(other_indexes or [FAULTY])
 
 
 @pytest.mark.parametrize("variant", ["honest", "fake"])

@@ -12,7 +12,7 @@ import msgspec
 
 from roundledger.ledger import conditions
 from roundledger.ledger.audits.pardons import precedes_pardon
-from roundledger.ledger.audits.trials import can_request_trial
+from roundledger.ledger.audits.trials import can_request_trial, needs_trial
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.suspicions import build_equivocation_command
 from roundledger.ledger.transition import Outcome
@@ -241,8 +241,13 @@ class Planner:
                 interval_ms = int(remaining_ms * ACCEPT_INTERVAL_FRACTION)
         if interval_ms > 0 and now_ms < self._next_accept_ms:
             return ()
-        must_wait = partial(must_await_trial, state, time_ms=self.clock.time_ms)
-        if signed_headers := self._headers.take_admissible(must_wait):
+        # A round needs an untried key's header only if it still does after the other headers.
+        signed_headers = self._headers.take_admissible(
+            lambda header: needs_trial(state, header.executor_index)
+        ) or self._headers.take_admissible(
+            partial(must_await_trial, state, time_ms=self.clock.time_ms)
+        )
+        if signed_headers:
             max_interval_ms = max(MAX_ACCEPT_INTERVAL_MS, compute_entry_spacing_ms(state))
             self._next_accept_ms = now_ms + min(interval_ms, max_interval_ms)
         return signed_headers
