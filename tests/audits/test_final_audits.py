@@ -14,6 +14,7 @@ from roundledger.protocol.contributions import hash_header
 from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.final_audits import FinalAuditBatch, FinalAuditTarget, RequestFinalAudits
 from roundledger.protocol.history import Offence
+from roundledger.protocol.orders import Pardon
 from roundledger.protocol.signatures import Signed
 from roundledger.server.referee.cases import list_cases
 from tests.audits.script import AuditScript
@@ -139,6 +140,18 @@ def test_pass_of_a_key_that_is_convicted_meanwhile_does_not_count():
     for _ in range(2):
         fake.pass_audit(fake.draw_auditor())
     assert not fake.audits
+    fake.verify_ledger()
+
+
+@pytest.mark.parametrize("revision", [2, 3])
+def test_pardon_returns_no_final_audit_from_before_the_conviction(revision):
+    fake = FinalFake(revision)
+    script, index = fake.script, fake.draw_auditor()
+    script.convict_participant(index)
+    script.apply_order(Pardon((index,)))
+    tasks = group_audit_tasks(script.state).get(index, ())
+    assert [task.header for task in tasks] == ([] if revision == 3 else [fake.header])
+    assert (fake.draw_auditor() == index) == (revision == 2)
     fake.verify_ledger()
 
 

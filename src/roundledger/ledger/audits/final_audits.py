@@ -49,6 +49,13 @@ def queue_convicted_work(state: LedgerState) -> None:
             facts.first_final_round = facts.last_final_round = RoundNumber(0)
 
 
+def withdraw_final_audits(state: LedgerState) -> None:
+    """Call after each conviction. A pardon before the next reveal would return the key's audits."""
+    for audit in state.audits.final_audits.values() if state.rules.repeats_final_audits else ():
+        if audit.auditor_index in state.convictions:
+            audit.auditor_index = None
+
+
 def _find_range(state: LedgerState, batch: FinalAuditBatch) -> FinalRange:
     for item in state.audits.final_ranges:
         is_same = (item.executor_index, item.last_round) == (batch.executor_index, batch.last_round)

@@ -131,6 +131,7 @@ def record_convictions(state: LedgerState) -> None:
     """Remove convicted auditors' passes from non-final rounds, with the coverage they gave."""
     exhaust_violated_probations(state)
     final_audits.queue_convicted_work(state)
+    final_audits.withdraw_final_audits(state)
     pool.invalidate_draws(state)
     for participant in state.participants.values():
         participant.audits.covered_indexes = participant.audits.final_covered_indexes.copy()
