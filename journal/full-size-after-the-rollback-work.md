@@ -48,7 +48,9 @@ Finality kept up, about one and a half rounds later than its window allows, beca
 | Acceptances | 71 | 23% | 19% | 0% | 5% | 57% | The hosts' computation |
 | The seal | 16 | 19% | 13% | 1% | 4% | 70% | The deadline |
 
-The kernel's counters add up to slightly over 100%. A stripe's upload took 2.0 s in the median, and 6.7 s for the slowest 1%. Of 264,000 such calls, 29% failed or were cancelled, which was not traced.
+The kernel's counters add up to slightly over 100%. A stripe's upload took 2.0 s in the median, and 6.7 s for the slowest 1%. Of 264,000 such calls, 29% failed or were cancelled.
+Most were probably offers, which hosts send first while aggregators report `link_full`, and whose answer `not_found` asks for the payload: on one machine, they came about once per stored stripe in some rounds and never in others, and 95% of all took under 1 s.
+The records lack the error codes, so that is an inference. The report now lists offers separately, as `offer_stripe`.
 
 | Seconds after the conviction | Half | 90% | Last | Limit |
 |---|---|---|---|---|

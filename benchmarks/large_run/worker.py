@@ -68,13 +68,15 @@ class SlotTimer:
         *,
         timeout_ms: int,
     ) -> ReplyT:
+        # `not_found` is the usual answer to an offer: it asks for the payload.
+        name = "offer_stripe" if getattr(request, "omits_payload", False) else endpoint.name
         start, reply = time.time(), None
         try:
             reply = await self._transport.call(node_name, endpoint, request, timeout_ms=timeout_ms)
         finally:
             seconds = time.time() - start
             byte_count = len(reply.data) if isinstance(reply, ByteRange) else 0
-            self._write_record(CallTime(endpoint.name, seconds, reply is not None, byte_count))
+            self._write_record(CallTime(name, seconds, reply is not None, byte_count))
         if endpoint.name in (GET_DELTA.name, GET_MIRROR_OBJECT.name):
             self._delta_time = time.time()
         return reply
