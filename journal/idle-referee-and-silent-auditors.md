@@ -6,7 +6,9 @@
 
 **Fix.** Three audit timeouts after the oldest round's window, the referee runs those of its audits that have timed out or have no auditor, below every other case. The ledger already accepts such a verdict, so no rule changes.
 It lists two at a time: a longer queue would use the workers, which a dispute cannot suspend. Audits that only wait in a busy auditor's queue are not taken.
-The first version waited one timeout, and so took work from auditors that had paused for three rounds.
+
+**What failed.** The first version also took the work of auditors that had paused. In a run of four hosts the referee then kept up, and the rounds never stopped at their bounds, as they should during a pause.
+So it now needs an online auditor, and waits at least 30 s, by when a paused one is logged as offline. Version 1 does not log that difference, so its referee still waits 40 round lengths, as it does if every auditor is offline.
 
 **Cost and limit.** The referee is busy while auditors are silent. It executes only a few contributions per round, so a large fleet without auditors still waits.
 

@@ -57,7 +57,8 @@ def test_key_of_both_roles_that_only_audits_gets_audits():
 def test_referee_takes_over_from_auditors_that_do_not_audit(
     monkeypatch, policy_type, sample_ppm, auditor_kind
 ):
-    monkeypatch.setattr(cases, "MAX_OVERDUE_CASES", 0)  # As if the referee were never idle.
+    if auditor_kind == "silent":  # An idle referee would start earlier.
+        monkeypatch.setattr(cases, "MAX_OVERDUE_CASES", 0)
     cluster = create_cluster(
         policy_type=policy_type,
         replica_count=1,

@@ -30,6 +30,8 @@ from roundledger.server.referee.struck_work import (
 MAX_AUDIT_CASES = 32
 # Overdue audits at a time. With more, they could occupy a worker, which no dispute can suspend.
 MAX_OVERDUE_CASES = 2
+# This long after a window, the ledger lists a paused auditor as offline, however short rounds are.
+OFFLINE_DETECTION_MS = 30_000
 
 
 class Case(NamedTuple):
@@ -137,7 +139,7 @@ def list_cases(
         for item in list_replayable_records(state, round_)
     )
     tasks = list_referee_audits(state)
-    overdue = map(build_case, list_overdue_audits(state, MAX_AUDIT_CASES))
+    overdue = list_overdue_audits(state, MAX_AUDIT_CASES) if _has_online_auditor(state) else []
     presumed = (Case(item.header, item.stripe_weights) for item in list_presumed_passes(state))
 
     def iterate_audits(is_final: bool) -> Iterator[Case]:
@@ -163,9 +165,21 @@ def list_cases(
         share.order_cases(map(build_case, list_presumed_headers(state))),
         iterate_audits(is_final=True),
         islice(share.order_cases(presumed), MAX_AUDIT_CASES),
-        share.order_cases(overdue)[:MAX_OVERDUE_CASES],
+        share.order_cases(map(build_case, overdue))[:MAX_OVERDUE_CASES],
     )
     return list(dict.fromkeys(cases))
+
+
+def _has_online_auditor(state: LedgerState) -> bool:
+    """Return whether one is online well after the oldest round's window.
+
+    While all have paused, the run slows down at its bounds, and the referee does not replace them.
+    """
+    round_ = state.oldest_round
+    if not (round_ and state.audits.pool.online) or round_.window_start_ms is None:
+        return False
+    window_end_ms = round_.window_start_ms + state.get_window_ms(round_)
+    return state.time_ms >= window_end_ms + OFFLINE_DETECTION_MS
 
 
 def _select_first_cases(
