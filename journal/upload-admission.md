@@ -56,8 +56,4 @@ A later run of each case, after admission [stopped counting short waits](aggrega
 At 80% the pause took about 10 s instead of 4.5 s. Only the three members that had derived the delta served it, while they also finished their relays to the other two.
 Those two could fetch and serve the delta first. That was not built.
 
-## Second copies in the first overloaded round
-
-**Open.** If the incoming links are the full ones, a payload in transit is unknown to the whole group, so the member that gets the hedge asks for it. In the simulator, at twice the links' capacity, 24 hosts sent 479 payloads for 192 stripes.
-The host cannot tell full links from one slow member, for which that copy is right. A member could count the bodies that it receives slowly, but slow hosts on idle links look the same, and anybody can send slowly. Neither was built.
-`test_hosts_that_first_meet_full_incoming_links_send_few_second_copies` is expected to fail.
+The second copies of the first overloaded round have [their own entry](second-copies-on-full-links.md).

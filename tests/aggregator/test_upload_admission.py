@@ -97,11 +97,6 @@ async def test_hosts_that_first_meet_full_links_send_few_second_copies(payload_c
     assert payload_counts.total() < 1.2 * HOST_COUNT * STRIPE_COUNT
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a payload in transit is unknown to the group, so its host takes the member for slow",
-)
 @run_simulated
 async def test_hosts_that_first_meet_full_incoming_links_send_few_second_copies(
     payload_counts, monkeypatch
@@ -119,6 +114,19 @@ async def test_hosts_that_first_meet_full_incoming_links_send_few_second_copies(
     monkeypatch.setattr(UploadHandler, "handle_upload", receive_slowly)
     await deliver_updates(await start_cluster(), is_congested=False)
     assert payload_counts.total() < 1.2 * HOST_COUNT * STRIPE_COUNT
+
+
+@run_simulated
+async def test_all_stripes_pass_a_silent_aggregator_before_the_deadline(monkeypatch):
+    handle_upload, ledgers = UploadHandler.handle_upload, []
+
+    async def ignore_at_first_member(handler, upload):
+        ledgers.append(handler._ledger)
+        await asyncio.sleep(1000 if handler._ledger is ledgers[0] else 0.3 * bool(upload.payload))
+        return await handle_upload(handler, upload)
+
+    monkeypatch.setattr(UploadHandler, "handle_upload", ignore_at_first_member)
+    assert (await deliver_updates(await start_cluster(), is_congested=False))[-1] < ROUND_MS / 2
 
 
 @run_simulated

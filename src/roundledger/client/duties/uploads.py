@@ -2,8 +2,8 @@
 
 import asyncio
 import math
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from itertools import count
 from typing import Any, cast
@@ -39,6 +39,8 @@ MAX_UNASKED_PAYLOAD_BYTES = 1024
 MAX_PROMPT_RESENDS = 3
 # A silent aggregator asks for no payload, so one copy gets past any number of them.
 MAX_PAYLOADS_IN_FLIGHT = 2
+# After a futile second copy, the next one waits this multiple of the time that the first one took.
+PROBE_DELAY_FACTOR = 4
 # By then the round is sealed, unless it waits for this update.
 SUSPENDED_HEDGE_DELAY_MS = 1_000
 # On full links, a request for a turn waits at one aggregator for the greater of these.
@@ -59,6 +61,37 @@ class UploadHedging:
     is_suspended: bool = False
 
 
+class _SecondCopies:
+    """Decides which stripes of one update may travel to two aggregators at once.
+
+    One slow member looks like the full links of all. So one copy at a time probes another member.
+    Others follow only if it was much faster. See journal/second-copies-on-full-links.md.
+    """
+
+    def __init__(self) -> None:
+        self._slow_names: set[str] = set()
+        self._next_probe_ms = -math.inf
+
+    @contextmanager
+    def admit_copy(self, first_name: str, first_send_ms: float) -> Iterator[None]:
+        """The block sends it, and is cancelled if `first_name` stores the first copy before."""
+        if first_name in self._slow_names:
+            yield
+            return
+        if (start_ms := get_monotonic_ms()) < self._next_probe_ms:
+            raise UnavailableError(f"no second copy has overtaken those to {first_name}")
+        self._next_probe_ms, delay_ms = math.inf, 0.0
+        try:
+            yield
+            if get_monotonic_ms() - start_ms < start_ms - first_send_ms:
+                self._slow_names.add(first_name)
+        except asyncio.CancelledError:
+            delay_ms = PROBE_DELAY_FACTOR * (get_monotonic_ms() - first_send_ms)
+            raise
+        finally:
+            self._next_probe_ms = get_monotonic_ms() + delay_ms
+
+
 def _postpone_hedge(delay_ms: int) -> None:
     if listener := progress_listener.get():
         listener(delay_ms)
@@ -70,13 +103,17 @@ class _StripeSender:
     On full links, so does the first attempt.
     """
 
-    def __init__(self, session: Session, round_ms: int, hedging: UploadHedging) -> None:
+    def __init__(
+        self, session: Session, round_ms: int, hedging: UploadHedging, copies: _SecondCopies | None
+    ) -> None:
+        self._copies = copies
         self._hedging = hedging
         self._session = session
         self._round_ms = round_ms
         self._has_sent = False
         self._resend_count = 0
-        self._attempt_count = 0
+        # The node and the start of each payload in flight, the oldest first.
+        self._transfers: list[tuple[str, int]] = []
         self._resend_due_ms: float = 0
         # When a payload that has not failed was last sent.
         self._send_ms = -math.inf
@@ -97,32 +134,42 @@ class _StripeSender:
                 return await self._offer_payload(node_name, endpoint, request, timeout_ms)
             if self._session.is_congested and self._send_ms > send_ms:
                 raise QueuedError("another aggregator has given this stripe its turn first")
+            if self._copies and self._transfers:
+                with self._copies.admit_copy(*self._transfers[0]):
+                    self._reserve_resend(node_name)
+                    # The acceptance needs the other stripes, whose copies may wait for this one.
+                    request = structs.replace(request, wait_ms=0)
+                    return await self._send_payload(node_name, endpoint, request, timeout_ms)
             if self._has_sent:
                 self._reserve_resend(node_name)
-                self._hedging.is_suspended |= self._attempt_count > 0
+        return await self._send_payload(node_name, endpoint, request, timeout_ms)
+
+    async def _send_payload(
+        self, node_name: str, endpoint: Endpoint[Any, ReplyT], request: Any, timeout_ms: int
+    ) -> ReplyT:
         if self._session.is_congested:
             delay_ms = min(MAX_WAIT_MS, int(CONGESTED_REPLY_ROUND_FRACTION * self._round_ms))
             _postpone_hedge(delay_ms)
-            if self.awaits_acceptance:
+            if self.awaits_acceptance and not (self._copies and self._transfers):
                 request = structs.replace(request, wait_ms=delay_ms)
                 timeout_ms += delay_ms
         self._has_sent, self._send_ms = True, get_monotonic_ms()
-        self._attempt_count += 1
+        self._transfers.append(transfer := (node_name, get_monotonic_ms()))
         try:
             return await self._send_request(node_name, endpoint, request, timeout_ms)
         except UnavailableError:
-            if self._attempt_count == 1:
+            if len(self._transfers) == 1:
                 self._send_ms = -math.inf
             raise
         finally:
-            self._attempt_count -= 1
+            self._transfers.remove(transfer)
 
     async def _offer_payload(
         self, node_name: str, endpoint: Endpoint[Any, ReplyT], request: Any, timeout_ms: int
     ) -> ReplyT:
         """Ask for a turn only if no copy is on its way, or was stored within a round length."""
         wait_ms = 0
-        has_copy = self._attempt_count or get_monotonic_ms() - self._send_ms < self._round_ms
+        has_copy = self._transfers or get_monotonic_ms() - self._send_ms < self._round_ms
         if self._session.is_congested and not has_copy:
             wait_ms = max(MIN_QUEUE_WAIT_MS, int(QUEUE_WAIT_ROUND_FRACTION * self._round_ms))
             _postpone_hedge(wait_ms := min(wait_ms, MAX_WAIT_MS))
@@ -148,11 +195,12 @@ class _StripeSender:
 
     def _reserve_resend(self, node_name: str) -> None:
         now_ms = get_monotonic_ms()
-        if self._attempt_count >= MAX_PAYLOADS_IN_FLIGHT:
+        if len(self._transfers) >= MAX_PAYLOADS_IN_FLIGHT:
             raise UnavailableError(f"{node_name} lacks a stripe that is on its way to two others")
         if now_ms < self._resend_due_ms:
             raise UnavailableError(f"{node_name} lacks a stripe after {self._resend_count} resends")
         self._resend_count += 1
+        self._hedging.is_suspended |= bool(self._transfers)
         if (excess_count := self._resend_count - MAX_PROMPT_RESENDS) > 0:
             delay_ms = int(self._session.min_hedge_ms) << excess_count
             self._resend_due_ms = now_ms + min(delay_ms, self._round_ms)
@@ -182,7 +230,10 @@ class Upload:
         self._tree = MerkleTree(execution.stripe_digests)
         self._get_remaining_ms = get_remaining_ms
         round_ms = round_ms or manifest.policy.round_ms
-        self._senders = [_StripeSender(session, round_ms, self._hedging) for _ in self._payloads]
+        copies = _SecondCopies() if len(self._payloads) > 1 else None
+        self._senders = [
+            _StripeSender(session, round_ms, self._hedging, copies) for _ in self._payloads
+        ]
 
     async def deliver_update(self) -> ContributionStatus:
         """Return a status other than `STORED`, or raise an aggregator's final error."""
