@@ -11,6 +11,6 @@ on an idle link, and status said `link_full`.
 - The connections of a lone address still vote separately. It may be a fleet behind one router that really fills the link, and a low estimate then harms nobody else. Status names the link only if 24 of its transfers wait.
 - The new test found a second cause: at a low estimate, four running transfers of one address filled all places, and another address was never admitted. An address without a running transfer now counts places by address.
 
-**Remains.** After a lone slow reader, the estimate needs about 10 s to grow again. Slow readers at twice as many addresses as all others still lower it, unless another address is already 16 times faster.
+**Remains.** After a lone slow reader, the estimate needs about 10 s to grow again. Slow readers at many addresses [needed a further rule](many-slow-readers.md).
 
-**Tests.** The last two of `tests/network/test_link_scheduler.py`.
+**Tests.** `test_slow_connections_of_one_address_do_not_lower_the_rate_of_another` and `test_address_with_a_small_part_of_the_bytes_has_no_vote`.

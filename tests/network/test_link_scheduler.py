@@ -7,6 +7,7 @@ from collections import Counter
 
 import pytest
 
+from roundledger.network.address_history import MEMORY_INTERVAL_COUNT, AddressHistory, PathSample
 from roundledger.network.congestion import FlowSample, reduce_samples
 from roundledger.network.link_scheduler import CONFIGURED_RATE_FRACTION, Flow, LinkScheduler
 from roundledger.protocol.replies import QueuedError
@@ -156,3 +157,36 @@ def test_address_with_a_small_part_of_the_bytes_has_no_vote():
     slow = [FlowSample(f"slow {index}", 10_000, True) for index in range(8)]
     assert reduce_samples([*slow, FlowSample("other", 20_000, False)]) == [True] * 8 + [False]
     assert reduce_samples([*slow, FlowSample("fast", 10**6, None)]) == [None]
+
+
+@pytest.mark.parametrize(("slow_count", "recovery_seconds"), [(3, 9), (8, 12)])
+def test_slow_readers_at_many_addresses_do_not_lower_the_rate_of_another(
+    link, monkeypatch, slow_count, recovery_seconds
+):
+    monkeypatch.setattr(Flow, "detect_congestion", lambda flow, *_: flow.address != "fast")
+    link.scheduler = LinkScheduler()
+    link.tasks.append(link.loop.create_task(link.scheduler.run()))
+    for index in range(slow_count):
+        link.start_transfer(f"slow {index}")
+    link.measure_shares(5)
+    link.start_transfer("fast")
+    link.measure_shares(recovery_seconds)
+    assert link.measure_shares(0.5).get("fast", 0) > 2
+
+
+@pytest.mark.parametrize(
+    ("rtt_us", "congested_count", "period", "is_clear"),
+    [(20_000, 3, 100, True), (200, 3, 100, False), (20_000, 1, 100, False), (20_000, 3, 5, False)],
+)
+def test_only_a_distant_address_that_stays_uncongested_clears_the_link(
+    rtt_us, congested_count, period, is_clear
+):
+    history, results = AddressHistory(), []
+    others = [PathSample(True, str(index), 50_000) for index in range(congested_count)]
+    for index in range(1, 30):
+        history.add_samples([*others, PathSample(index % period == 0, "other", rtt_us)])
+        results.append(history.is_link_clear())
+    assert any(results) == is_clear
+    for _ in range(MEMORY_INTERVAL_COUNT):
+        history.add_samples(others)
+    assert not history.is_link_clear()

@@ -12,9 +12,11 @@ import socket
 from collections import Counter, OrderedDict, deque
 from dataclasses import dataclass, field
 
+from roundledger.network.address_history import AddressHistory, PathSample
 from roundledger.network.congestion import (
     INTERVAL_SECONDS,
     KIBIBYTE,
+    MIN_BYTES_PER_SECOND,
     FlowSample,
     RateController,
     TcpStatistics,
@@ -41,6 +43,8 @@ RESERVED_SHARE_DIVISOR = 8
 MAX_DEBT_SECONDS = 1
 MAX_IDLE_DEBT_SECONDS = 0.025
 MIN_RUNNING_COUNT = 4
+# At the lowest estimate, slow clients may be the cause, and only another address can show that.
+MAX_PROBING_ADDRESS_COUNT = 16
 # Shorter than a client's timeout. After half to all of it, a transfer is told when to return.
 MAX_QUEUE_WAIT_MS = 5_000
 # The further wait while the rate is unknown, in which an estimate can grow a hundredfold.
@@ -61,7 +65,7 @@ START_RATE_GAIN = 1.1
 class Flow:
     """A connection that takes turns."""
 
-    __slots__ = ("_base_rtt_us", "_socket", "address", "credit_bytes", "min_turn_bytes")
+    __slots__ = ("_socket", "address", "base_rtt_us", "credit_bytes", "min_turn_bytes")
 
     def __init__(self, address: str, tcp_socket: socket.socket) -> None:
         self.address = address
@@ -70,12 +74,12 @@ class Flow:
         self.min_turn_bytes = MIN_TURN_BYTES
         self._socket = tcp_socket
         # The lowest smoothed value, because the lowest sample would take jitter for a queue.
-        self._base_rtt_us = math.inf
+        self.base_rtt_us = math.inf
         self.read_statistics()
 
     def read_statistics(self) -> TcpStatistics | None:
         if statistics := read_statistics(self._socket):
-            self._base_rtt_us = min(self._base_rtt_us, statistics.smoothed_rtt_us)
+            self.base_rtt_us = min(self.base_rtt_us, statistics.smoothed_rtt_us)
             self.min_turn_bytes = max(MIN_TURN_BYTES, MIN_TURN_SEGMENTS * statistics.segment_bytes)
         return statistics
 
@@ -84,7 +88,7 @@ class Flow:
         if before is None:
             return False
         after = self.read_statistics()
-        return after and is_congested(before, after, self._base_rtt_us, recent_bytes)
+        return after and is_congested(before, after, self.base_rtt_us, recent_bytes)
 
 
 @dataclass
@@ -160,6 +164,7 @@ class LinkScheduler:
         self._configured_rate = bytes_per_second and CONFIGURED_RATE_FRACTION * bytes_per_second
         self._total_rate = self._configured_rate
         self._controller = RateController()
+        self._history = AddressHistory()
         self.relays = RelayMonitor()
         self._next_start_time = 0.0
         # By participant index, since the link was last idle.
@@ -336,11 +341,13 @@ class LinkScheduler:
         """A transfer that waits for its own client is in no queue, so it excludes nobody."""
         rate, running_count = self.bytes_per_second, queues.running.size
         max_count = max(MIN_RUNNING_COUNT, rate / self._controller.transfer_bytes_per_second)
+        is_probing = not self._configured_rate and rate < 2 * MIN_BYTES_PER_SECOND
+        max_address_count = MAX_PROBING_ADDRESS_COUNT if is_probing else max_count
         # Addresses take turns, so a new one gets a useful rate beside another's many transfers.
         has_room = queues.queued.size and (
             running_count < max_count
             or (
-                queues.running.count_addresses() + 1 < max_count
+                queues.running.count_addresses() + 1 < max_address_count
                 and queues.queued.advance_to_new_address(queues.running)
             )
         )
@@ -363,18 +370,23 @@ class LinkScheduler:
 
     def _finish_interval(self) -> None:
         rate, current, earlier = self.bytes_per_second, self._interval, self._earlier_intervals
-        # The bytes of the current interval have had no time to show anything.
-        samples = (
-            FlowSample(
-                flow.address,
-                earlier[-1].flow_bytes[flow],
-                flow.detect_congestion(statistics, current.flow_bytes[flow]),
-            )
-            for flow, statistics in earlier[-1].statistics.items()
-        )
         if not self._configured_rate:
+            # The bytes of the current interval have had no time to show anything.
+            results = {
+                flow: flow.detect_congestion(statistics, current.flow_bytes[flow])
+                for flow, statistics in earlier[-1].statistics.items()
+            }
+            self._history.add_samples(
+                PathSample(result, flow.address, flow.base_rtt_us)
+                for flow, result in results.items()
+                if result is not None
+            )
+            samples = [
+                FlowSample(flow.address, earlier[-1].flow_bytes[flow], result)
+                for flow, result in results.items()
+            ]
             self._controller.observe_interval(
-                reduce_samples(list(samples)),
+                [False] if self._history.is_link_clear() else reduce_samples(samples),
                 current.sent_bytes,
                 is_limiting=current.has_waited,
                 is_for_hosts=not self._queues[Priority.BULK].size,
