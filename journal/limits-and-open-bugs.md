@@ -14,7 +14,6 @@ Most of the new tests were also run once without their trigger, and passed. Two 
 | Version 1 never rechecks a final contribution | It has no entry for a recheck | None is needed. A referee can re-execute it and log only a fake, as it does for a repair |
 | The ledger keeps a hidden name | The hash chain covers it | That holds for existing entries. New ones can hold a salted hash |
 | An excluded held-out chunk becomes training data | None | Skip its windows |
-| Earlier invites end with a hand-over | They name no run, and an index | Verify them under each ancestor's id, and assign a new index |
 | A restart beside a failed replica stops the run | An old disk looks current | At a clean stop, store a nonce on the aggregators. A power cut has no such fix |
 | A stalled leader loses its term | A stall looks like a lost machine | Slice the long callbacks, or let a gateway's reply earn a bounded extension |
 | Silent auditors, or absent substitutes, hold a run | The waits are documented | An idle referee can do that work |

@@ -6,7 +6,12 @@ function verifyEnrollment(run, [invite, key, inviteKeySignature, participantSign
   const [[holder, , , inviteKey]] = invite;
   const issuingRunId = holder.run_id ?? run.id;
   const link = holder.link && verifySigned(issuingRunId, "sign-up-link", holder.link, run.ownerKey);
-  verifySigned(issuingRunId, "invite", invite, link?.party?.[0] ?? run.ownerKey);
+  try {
+    verifySigned(issuingRunId, "invite", invite, link?.party?.[0] ?? run.ownerKey);
+  } catch (error) {
+    if (holder.invite_id || !run.parent) throw error;
+    verifySigned(run.parent[0], "invite", invite, run.ownerKey);
+  }
   verifySigned(run.id, "redemption", [[holder, key], inviteKeySignature], inviteKey);
   verifySigned(run.id, "redemption", [[holder, key], participantSignature], key);
   return holder;

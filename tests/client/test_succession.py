@@ -23,6 +23,7 @@ from roundledger.client.successors import succession
 from roundledger.protocol.api.ownership import CLAIM_INVITE
 from roundledger.protocol.certificates import Certificate, Finalization
 from roundledger.protocol.closing import ClosingReason, ClosingStatement
+from roundledger.protocol.enrollment import InviteHolder
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.history import ChainLink
 from roundledger.protocol.manifest import ParentLink, sign_manifest
@@ -84,9 +85,9 @@ class Servers:
         session.call_replica = AsyncMock(return_value=Mock(closings=self.closings))
         status = SimpleNamespace(is_run_complete=run not in self.training_runs)
         fetch_status = AsyncMock(return_value=status)
-        yield Mock(
-            run=run, session=session, published_urls={}, reached_url="", fetch_status=fetch_status
-        )
+        connection = Mock(run=run, session=session, published_urls={}, reached_url="")
+        connection.fetch_status, connection.fetch_invited_participant = fetch_status, AsyncMock()
+        yield connection
 
     def follow_successor(self):
         handover = HandOver((URL_B,), system_roots=False)
@@ -129,8 +130,13 @@ def test_successor_gets_the_same_key(servers):
     assert read_key(get_key_path(servers.directory, latest)).public_key == servers.key.public_key
 
 
-def test_following_needs_the_key_and_a_signed_invite(servers):
-    servers.sign_invite = lambda run: INVITE
+def test_following_needs_the_key_and_a_signed_invite(servers, monkeypatch):
+    # Only the key that has redeemed this invite can follow.
+    body = replace(INVITE.body, holder=InviteHolder(invite_id=bytes(10), participant_index=0))
+    invite = KEYED_RUN.owner_key.sign(OLD_RUN.run_id, body)
+    monkeypatch.setitem(globals(), "INVITATION", replace(INVITATION, invite=invite))
+    create_key(get_key_path(servers.directory, INVITATION))
+    servers.sign_invite = lambda run: invite
     with pytest.raises(VerificationError, match="invite signature"):
         servers.follow_successor()
     servers.sign_invite = Mock(side_effect=InvalidRequestError("no invite"))

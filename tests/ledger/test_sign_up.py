@@ -227,7 +227,6 @@ def test_ancestors_invite_is_valid_unless_it_was_redeemed_or_revoked():
     successor.apply(build_enroll(successor, 3))
 
 
-@pytest.mark.xfail(strict=True, raises=VerificationError, reason="it names no run, and an index")
 def test_ancestors_unredeemed_invite_of_an_earlier_release_is_valid():
     (parent := RunScript()).finalize_round()
     invite = Invite(ParticipantIndex(7), True, False, KEYS[3].public_key)

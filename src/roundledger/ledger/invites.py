@@ -16,6 +16,7 @@ from roundledger.protocol.enrollment import (
     format_invite_id,
 )
 from roundledger.protocol.identifiers import ParticipantIndex
+from roundledger.protocol.inheritance import Inherit
 from roundledger.protocol.orders import InviteSelection
 from roundledger.protocol.signatures import PublicKey
 
@@ -36,6 +37,14 @@ def check_issuing_run(state: LedgerState, holder: InviteHolder) -> None:
     if holder.invite_id in state.registry.spent_invites:
         name = format_invite_id(holder.invite_id)
         raise RejectedCommandError(f"invite {name} is already redeemed in an earlier run")
+
+
+def admits_parent_index(state: LedgerState, index: int) -> bool:
+    """Replicas check this for the parent's invites. The transition cannot see an invite's run."""
+    actions = (order.body.action for order in state.orders)
+    lists = (item.inheritance.barred_indexes for item in actions if isinstance(item, Inherit))
+    is_listed = any(item is not None and index not in item for item in lists)
+    return is_listed and index not in state.registry.ancestor_keys
 
 
 def _check_link(state: LedgerState, link: SignUpLink) -> None:

@@ -1,6 +1,7 @@
 """Invites, sign-up links, and the enrollments that redeem them."""
 
 import re
+from contextlib import suppress
 from typing import Annotated
 
 import msgspec
@@ -91,6 +92,11 @@ class Invite(Statement, frozen=True):
     @property
     def issuing_run_id(self) -> Digest | None:
         return self.holder.run_id if isinstance(self.holder, InviteHolder) else None
+
+    @property
+    def is_inheritable(self) -> bool:
+        """Whether a successor can accept it unredeemed."""
+        return bool(self.issuing_run_id) or self.invite_id is None
 
     @property
     def fixed_index(self) -> ParticipantIndex | None:
@@ -199,9 +205,23 @@ def verify_invite(
     return verify_signature(run_id, signed, signer_key)
 
 
+def is_indexed_invite_of_parent(run: Run, signed: Signed[Invite]) -> bool:
+    """An invite that names only an index does not say for which run it is signed."""
+    if (parent := run.manifest.parent) and signed.body.invite_id is None:
+        with suppress(VerificationError):
+            verify_signature(parent.run_id, signed, run.manifest.owner_key)
+            return True
+    return False
+
+
 def verify_enrollment(run: Run, enrollment: Enrollment) -> Invite:
-    owner_key = run.manifest.owner_key
-    invite = verify_invite(run.run_id, enrollment.invite, owner_key, enrollment.public_key)
+    try:
+        owner_key = run.manifest.owner_key
+        invite = verify_invite(run.run_id, enrollment.invite, owner_key, enrollment.public_key)
+    except VerificationError:
+        if not is_indexed_invite_of_parent(run, enrollment.invite):
+            raise
+        invite = enrollment.invite.body
     redemption = Redemption(invite.holder, enrollment.public_key)
     for signature, public_key in (
         (enrollment.invite_key_signature, invite.invite_key),

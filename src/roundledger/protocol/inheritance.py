@@ -48,6 +48,9 @@ class AncestorKey(Record, frozen=True):
 
 
 class Inheritance(NamedRecord, frozen=True, kw_only=True):
+    # Of the parent's invites that name only an index, all are valid but these and those of `keys`.
+    # None: none is valid.
+    barred_indexes: tuple[ParticipantField, ...] | None = None
     # The ancestors' final fakes whose losses the credit of `keys` includes.
     deducted_slots: tuple[Slot, ...] = ()
     keys: tuple[AncestorKey, ...] = ()

@@ -118,7 +118,7 @@ async def fetch_unredeemed_handover(
 ) -> HandOver | None:
     """Return the hand-over that an invite must follow because it was too late for its run."""
     invite = invitation.invite.body
-    if invite.issuing_run_id and (
+    if invite.is_inheritable and (
         handover := (await connection.session.call_replica(GET_HANDOVER, Read())).handover
     ):
         try:
@@ -240,7 +240,7 @@ async def _load_key(state_directory: Path, invitation: Invitation) -> SigningKey
     key_path = get_key_path(state_directory, invitation)
     if key := await asyncio.to_thread(read_key, key_path):
         return key
-    if not invitation.invite.body.issuing_run_id:
+    if not invitation.invite.body.is_inheritable:
         raise ConfigurationError(f"the successor run needs the key {key_path}")
     return SigningKey(invitation.invite_key_seed)  # Any key can claim an unredeemed invite.
 
@@ -299,6 +299,6 @@ async def _save_with_retries(
 
 
 def _verify_and_save(state_directory: Path, invitation: Invitation, successor: Invitation) -> None:
-    if successor.invite != invitation.invite or not invitation.invite.body.issuing_run_id:
+    if successor.invite != invitation.invite or not invitation.invite.body.is_inheritable:
         verify_signature(successor.run_id, successor.invite, invitation.owner_key)
     save_successor(state_directory, invitation, successor)

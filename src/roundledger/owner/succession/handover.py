@@ -31,6 +31,7 @@ from roundledger.owner.setup.placement import Placement
 from roundledger.owner.setup.settings import RunSettings
 from roundledger.owner.succession.carried_data import CarriedDatasets
 from roundledger.owner.succession.inheritance import (
+    admit_indexed_invites,
     check_key_count,
     fetch_inheritance,
     fetch_inherited_participants,
@@ -386,7 +387,7 @@ class Predecessor:
             step_count=step_count,
             participants=participants,
             actions=successor.carried.actions,
-            inheritance=inheritance,
+            inheritance=admit_indexed_invites(inheritance, self.owner, orders),
         )
 
 

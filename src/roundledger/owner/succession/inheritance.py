@@ -19,6 +19,7 @@ from roundledger.protocol.encoding import decode
 from roundledger.protocol.enrollment import Enrollment, Invite, verify_enrollment
 from roundledger.protocol.entries import Enroll, Entry
 from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.inheritance import (
     MAX_INHERITED_KEYS,
     AncestorKey,
@@ -189,6 +190,18 @@ async def fetch_inheritance(session: Session, owner: Owner) -> Inheritance:
     return (await session.call_replica(GET_INHERITANCE, request)).inheritance
 
 
+def admit_indexed_invites(
+    inheritance: Inheritance, owner: Owner, orders: Sequence[Signed[Order]]
+) -> Inheritance:
+    """Keep the unredeemed invites of releases up to 0.3.0 valid, if `owner` may have issued any."""
+    indexes, count = {key.participant_index for key in inheritance.keys}, owner.count_invites()
+    if sum(index < count for index in indexes) == count:
+        return inheritance
+    invites = (item.invite for item in _read_inherited_participants(owner))
+    barred_indexes = _list_revoked_indexes(orders, invites) - indexes
+    return replace(inheritance, barred_indexes=tuple(map(ParticipantIndex, sorted(barred_indexes))))
+
+
 def check_key_count(inheritance: Inheritance) -> None:
     if (key_count := len(inheritance.keys)) > MAX_INHERITED_KEYS:
         raise ConfigurationError(
@@ -218,7 +231,7 @@ def split_inheritance(
         *(Inheritance(keys=part) for part in _split_items([keys[i] for i in sorted(keys)])),
         *(Inheritance(revoked_ids=part) for part in _split_items(inheritance.revoked_ids)),
         *(Inheritance(deducted_slots=part) for part in _split_items(inheritance.deducted_slots)),
-        Inheritance(run_ids=inheritance.run_ids),
+        Inheritance(barred_indexes=inheritance.barred_indexes, run_ids=inheritance.run_ids),
     ]
     return list(map(Inherit, parts))
 

@@ -2,7 +2,7 @@
 
 from functools import cached_property
 
-from roundledger.ledger.invites import check_issuing_run
+from roundledger.ledger.invites import admits_parent_index, check_issuing_run
 from roundledger.ledger.order_effects import find_handover
 from roundledger.ledger.state import RejectedCommandError
 from roundledger.protocol.api import admission, ownership
@@ -40,7 +40,7 @@ class SuccessionService:
         if inherited := self._invites.get(index):
             verify_signature(self._state.run_id, request.claim, inherited.public_key)
             return ownership.ClaimReply(self._state.position, inherited.invite)
-        if isinstance(holder, InviteHolder) and await self._is_unredeemed(holder):
+        if await self._is_unredeemed(holder):
             return ownership.ClaimReply(self._state.position, None)
         if self._lacks_invites_file and self._state.manifest.parent:
             # The claimant takes a refusal as final, and another replica may have the file.
@@ -60,11 +60,13 @@ class SuccessionService:
         await self._load_inheritance()
         return admission.InheritanceReply(state.position, build_inheritance(state))
 
-    async def _is_unredeemed(self, holder: InviteHolder) -> bool:
+    async def _is_unredeemed(self, holder: InviteHolder | int) -> bool:
         """Return whether `holder` is of an ancestor's invite that no ancestor has enrolled."""
-        if holder.run_id is None:
+        if isinstance(holder, InviteHolder) and holder.run_id is None:
             return False
         await self._load_inheritance()
+        if isinstance(holder, int):
+            return admits_parent_index(self._state, holder)
         try:
             check_issuing_run(self._state, holder)
         except RejectedCommandError:

@@ -24,7 +24,7 @@ from roundledger.protocol.audits import Challenge
 from roundledger.protocol.checksums import verify_checksum
 from roundledger.protocol.contributions import Header, SignedHeader
 from roundledger.protocol.draws import RequestRechecks
-from roundledger.protocol.enrollment import Enrollment
+from roundledger.protocol.enrollment import Enrollment, is_indexed_invite_of_parent
 from roundledger.protocol.entries import Command
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.evidence import Verdict
@@ -118,6 +118,11 @@ class WriteService:
             if is_enrolled():
                 return None
             invites.check_enrollment(state, enrollment)
+            is_inherited = is_indexed_invite_of_parent(self._run, enrollment.invite)
+            if is_inherited and not invites.admits_parent_index(state, invite.participant_index):
+                raise RejectedCommandError(
+                    f"the invite of participant {invite.name} has ended with an earlier run"
+                )
             return entries.Enroll(enrollment)
 
         async with nullcontext() if is_enrolled() else self._enrollment_permits:
