@@ -3,7 +3,7 @@
 **Problem.** A review of the documents, by a model that had not written the code, found that 18 of 41 known issues had no test, and that several "limits of the design" had a fix which nobody had tried.
 
 **Rule.** A fault with a fix left to try is an open bug. It has a line in the README and a strict expected failure. [Known issues](../docs/known-issues.md) keeps the rest.
-Most of the new tests were also run once without their trigger, and passed. Two show only the cause, because any fix changes an interface: that an entry holds a name, and that a token has only replicas' URLs.
+Most of the new tests were also run once without their trigger, and passed. Two showed only the cause, because any fix changes an interface: that an entry holds a name, and that a token had only replicas' URLs.
 
 ## Arguments that failed, and fixes that remain to try
 

@@ -195,7 +195,7 @@ def test_orders_key_rotation_and_continuation(tmp_path):
 
 def test_invites_do_not_name_the_ephemeral_ports_of_a_killed_cluster(tmp_path):
     def get_invite_url():
-        return parse_invitation(run_command("invite", tmp_path).stdout).replica_urls[0]
+        return parse_invitation(run_command("invite", tmp_path).stdout).node_urls["replica-0"]
 
     create_small_run(tmp_path, replica_count=1)
     configured_url = get_invite_url()

@@ -7,7 +7,9 @@ import tomllib
 from contextlib import ExitStack
 
 import pytest
+from msgspec.structs import replace
 
+from roundledger.client.enrollment.invitation import format_invitation
 from roundledger.network.http_transport import HttpTransport
 from roundledger.owner.directory import RunDirectory
 from roundledger.protocol.api.common import Empty
@@ -63,10 +65,21 @@ def test_run_outlasts_all_of_its_first_replicas(tmp_path):
                 start_command(tmp_path / f"{name}.log", "node", servers / name)
             )
 
+        def start_host(name, token):
+            arguments = "join", token, "--state-directory", tmp_path / name
+            return start_command(tmp_path / f"{name}.log", *arguments)
+
         for name in directory.read_urls().urls:
             start_node(name)
         stack.enter_context(start_volunteer(path, "host"))
         wait_for_next_final_round(path)
+        invite = run_command("invite", path).stdout
+        link = run_json("sign-up", "create", path, "--quota", 1, "--operator", "lab")["link"]
+        # The invite of this volunteer names no aggregator, like one of an earlier release.
+        earlier = replace(owner.issue_invitations(1)[0], replica_urls=(first_url,))
+        with start_host("stopped-host", format_invitation(earlier)):
+            wait_for_status(path, lambda _: any(tmp_path.glob("stopped-host/*.urls")))
+            wait_for_status(path, lambda status: status["host_count"] == 2)
         run_json("fetch", first_url, *key_options, "--output", tmp_path / "old")
         watch = "watch", first_url, *key_options, "--samples", 0, "--state-directory"
         checked_round = run_json(*watch, tmp_path / "stopped", "--once")["checked_round"]
@@ -91,6 +104,14 @@ def test_run_outlasts_all_of_its_first_replicas(tmp_path):
         assert "replica-0" not in [node["node_name"] for node in status["nodes"]]
 
         assert run_json(*watch, tmp_path / "stopped", "--once")["checked_round"] > checked_round
+
+        stacks["replica-0"].close()
+        with (
+            start_host("invited", invite),
+            start_host("linked", link),
+            start_host("stopped-host", format_invitation(earlier)),
+        ):
+            wait_for_status(path, lambda status: status["online_host_count"] == 4)
 
         # After a power cut, a wiped referee finds replicas that its node.toml does not name.
         for name in (names := list(directory.read_urls().urls)):

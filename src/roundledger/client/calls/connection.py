@@ -7,6 +7,7 @@ from itertools import chain
 from random import Random
 from urllib.parse import urlsplit
 
+from roundledger.client.calls.fallback_urls import list_fallback_urls
 from roundledger.client.calls.nodes import apply_node_orders
 from roundledger.client.calls.reader import Reader
 from roundledger.client.calls.session import Session
@@ -34,6 +35,9 @@ from roundledger.protocol.versions import (
 UPGRADE_ADVICE = "ask the run's owner which release and plug-ins to install"
 DEFAULT_RETRY_TIMEOUT_MS = 15_000
 NODE_ORDERS_TIMEOUT_MS = 5_000
+# From the first failure until the nodes of a fragment are asked, and between two attempts.
+FALLBACK_DELAY_MS = 2_000
+FALLBACK_INTERVAL_MS = 60_000
 
 
 class Connection(Reader):
@@ -70,7 +74,8 @@ async def connect_run(
 
     Reads also fail over to the replicas that the run lists. `system_roots` accepts TLS
     certificates of public authorities besides those that the owner signed. With `run_id`, URLs
-    of other runs are skipped, and `WrongNodeError` is raised if no URL is left.
+    of other runs are skipped, and `WrongNodeError` is raised if no URL is left. The fragment of a
+    URL can name other nodes, which are asked for the replicas if none of `replica_urls` serves.
     """
     owner_key = parse_public_key(owner_key)
     urls = [replica_urls] if isinstance(replica_urls, str) else replica_urls
@@ -81,16 +86,30 @@ async def connect_run(
     async with HttpTransport(given_urls, trust, run_id=run_id) as transport:
         session = Session(transport, list(given_urls), Random(), retry_timeout_ms=retry_timeout_ms)
 
-        has_refused = asyncio.Event()
+        has_failed, has_refused = asyncio.Event(), asyncio.Event()
 
-        async def add_serving_replica(url: str) -> None:
-            await has_refused.wait()
+        async def add_serving_replica(url: str) -> bool:
             if found_url := await _find_serving_replica(url, urls, trust, run_id):
                 transport.add_node_urls({found_url: found_url})
                 session.replica_names = [*session.replica_names, found_url]
+            return bool(found_url)
+
+        async def ask_refusing_node(url: str) -> None:
+            await has_refused.wait()
+            await add_serving_replica(url)
+
+        async def ask_fallback_nodes() -> None:
+            await has_failed.wait()
+            await asyncio.sleep(FALLBACK_DELAY_MS / 1000)
+            while fallback_urls := list_fallback_urls(urls):
+                for url in session.random.sample(fallback_urls, len(fallback_urls)):
+                    if await add_serving_replica(url):
+                        return
+                await asyncio.sleep(FALLBACK_INTERVAL_MS / 1000)
 
         def handle_retry(error: Exception) -> None:
             _raise_version_error(error)
+            has_failed.set()
             # Only a node's own error has a position.
             if type(error) is UnavailableError and error.position:
                 has_refused.set()
@@ -101,7 +120,8 @@ async def connect_run(
         try:
             async with TaskScope() as scope:
                 for url in urls:
-                    scope.create_task(add_serving_replica(url))
+                    scope.create_task(ask_refusing_node(url))
+                scope.create_task(ask_fallback_nodes())
                 source_name, reply = await session.select_replica(
                     GET_RUN,
                     Read(),

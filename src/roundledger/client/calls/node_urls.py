@@ -7,6 +7,7 @@ from pathlib import Path
 from random import Random
 from typing import NoReturn
 
+from roundledger.client.calls.fallback_urls import attach_fallback_urls
 from roundledger.client.calls.key_generations import synchronize_generations
 from roundledger.client.calls.nodes import apply_node_orders
 from roundledger.client.calls.session import Session
@@ -45,7 +46,8 @@ def add_replica_url(path: Path, url: str) -> None:
 
 def list_replica_urls(invitation: Invitation, saved_urls: dict[str, str]) -> list[str]:
     saved_replica_urls = [saved_urls[name] for name in NodeRole.REPLICA.select_names(saved_urls)]
-    return list(dict.fromkeys([*saved_replica_urls, *invitation.replica_urls]))
+    urls = list(dict.fromkeys([*saved_replica_urls, *invitation.replica_urls]))
+    return list(attach_fallback_urls(urls, saved_urls))
 
 
 class NodeFollower:

@@ -3,6 +3,7 @@
 import base64
 import re
 
+from roundledger.client.calls.fallback_urls import normalize_replica_url
 from roundledger.client.calls.key_generations import KeyGeneration, record_generation
 from roundledger.network.tls import ServerTrust, normalize_url
 from roundledger.protocol.digests import Digest, hash_bytes
@@ -76,7 +77,8 @@ class Invitation(Record, frozen=True):
 
     @property
     def node_urls(self) -> dict[str, str]:
-        return {NodeRole.REPLICA.format_name(i): url for i, url in enumerate(self.replica_urls)}
+        urls = enumerate(map(normalize_url, self.replica_urls))
+        return {NodeRole.REPLICA.format_name(index): url for index, url in urls}
 
 
 def format_invitation(
@@ -131,7 +133,7 @@ def parse_invitation(token: str) -> Invitation:
     except VerificationError as error:
         raise ConfigurationError(f"the invite is not valid: {error}") from error
     return Invitation(
-        tuple(map(normalize_url, payload.replica_urls)),
+        tuple(map(normalize_replica_url, payload.replica_urls)),
         payload.run_id,
         payload.owner_key,
         invite,

@@ -2,9 +2,9 @@
 
 from msgspec.structs import replace
 
+from roundledger.client.calls.fallback_urls import normalize_replica_url
 from roundledger.client.calls.key_generations import KeyGeneration, record_generation
 from roundledger.client.enrollment.invitation import Invitation, decode_token, encode_token
-from roundledger.network.tls import normalize_url
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Record, decode
 from roundledger.protocol.enrollment import Invite, SignUpLink, build_link_invite
@@ -62,4 +62,4 @@ def parse_link_token(text: str) -> LinkToken | None:
             record_generation(generation, token.run_id, token.owner_key)
     except VerificationError as error:
         raise ConfigurationError(f"the sign-up link is not valid: {error}") from error
-    return replace(token, replica_urls=tuple(map(normalize_url, token.replica_urls)))
+    return replace(token, replica_urls=tuple(map(normalize_replica_url, token.replica_urls)))

@@ -10,8 +10,9 @@ from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
-from msgspec.structs import astuple, fields
+from msgspec.structs import astuple, fields, replace
 
+from roundledger.client.calls.fallback_urls import attach_fallback_urls
 from roundledger.client.enrollment.invitation import Invitation
 from roundledger.client.enrollment.link_tokens import LinkToken, PartySeeds
 from roundledger.client.local.state_directory import find_state_home
@@ -156,7 +157,8 @@ class Owner:
         holders = (
             InviteHolder(invite_id=i, min_index=min_index, run_id=run_id) for i in invite_ids
         )
-        return list(map(sign_invitation, holders))
+        urls = self._read_token_urls()
+        return [replace(sign_invitation(holder), replica_urls=urls) for holder in holders]
 
     def issue_link(
         self,
@@ -182,7 +184,7 @@ class Owner:
             party=party,
             quota=quota,
         )
-        urls, system_roots = self._read_replica_urls()
+        urls, system_roots = self._read_token_urls(), self.directory.read_urls().own_certificates
         return LinkToken(urls, run_id, owner_key, system_roots, self.key.sign(run_id, link), seeds)
 
     def create_invitations(
@@ -326,6 +328,9 @@ class Owner:
             raise ConfigurationError(f"{self.directory.urls_path} has no URL of {missing_names[0]}")
         urls = tuple(normalize_url(cluster.urls[name]) for name in replica_names)
         return urls, cluster.own_certificates
+
+    def _read_token_urls(self) -> tuple[str, ...]:
+        return attach_fallback_urls(self._read_replica_urls()[0], self.directory.read_urls().urls)
 
     def _derive_invite_seed(self, operator: str) -> KeySeed:
         """The ledger recognizes one operator's invites by their shared key."""
