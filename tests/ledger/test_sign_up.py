@@ -235,6 +235,16 @@ def test_ancestors_unredeemed_invite_of_an_earlier_release_is_valid():
     assert verify_enrollment(run, build_enrollment(run, signed, KEYS[3], KEYS[0])) == invite
 
 
+@pytest.mark.xfail(strict=True, raises=VerificationError, reason="a manifest names only its parent")
+def test_unredeemed_invite_of_an_earlier_release_outlasts_two_hand_overs():
+    (first := RunScript()).finalize_round()
+    invite = Invite(ParticipantIndex(7), True, False, KEYS[3].public_key)
+    signed = first.keyed_run.owner_key.sign(first.state.run_id, invite)
+    (second := hand_over(first)).finalize_round()
+    run = hand_over(second).keyed_run.run
+    verify_enrollment(run, build_enrollment(run, signed, KEYS[3], KEYS[0]))
+
+
 @pytest.mark.parametrize("is_reported_first", [False, True])
 def test_conviction_follows_an_invite_whose_enrollment_a_restore_has_lost(is_reported_first):
     token = build_link_token((parent := RunScript()).keyed_run, 1, is_party=True, is_host=True)
