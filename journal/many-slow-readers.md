@@ -24,4 +24,4 @@ Counting an address's previous sample too changed nothing: three of nine again. 
 **Cost.** The last row may show a longer queue with many readers, but its runs vary as much as they differ. A client that acknowledges bytes before it has them can now keep the estimate from falling, for which it needed a third of the addresses.
 More than 16 slow addresses that come first can still fill the places. If all readers are slow, they still lower the estimate.
 
-**Tests.** The last two of `tests/network/test_link_scheduler.py`. The first was an expected failure.
+**Tests.** The last three of `tests/network/test_link_scheduler.py`. The first was an expected failure, and the last, with twenty slow addresses, is one.

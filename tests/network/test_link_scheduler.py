@@ -15,6 +15,7 @@ from roundledger.protocol.rpc import Priority
 from roundledger.server.health.link import report_full_link
 from roundledger.server.problems import ProblemRegistry
 from tests.simulation.loop import SimulatedLoop
+from tests.support.known_issues import expect_failure
 
 RATE = 2_000_000
 
@@ -190,3 +191,8 @@ def test_only_a_distant_address_that_stays_uncongested_clears_the_link(
     for _ in range(MEMORY_INTERVAL_COUNT):
         history.add_samples(others)
     assert not history.is_link_clear()
+
+
+@expect_failure("at the lowest estimate, no further address is admitted to show a clear link")
+def test_twenty_slow_addresses_leave_room_for_a_fast_one(link, monkeypatch):
+    test_slow_readers_at_many_addresses_do_not_lower_the_rate_of_another(link, monkeypatch, 20, 30)
