@@ -74,8 +74,7 @@ class Scenario:
                 simulation.succession = succession_type(simulation, root)
             with watch_simulation(simulation):
                 simulation.run_scenario(self._run_phases())
-            if succession_type:
-                configuration = simulation.succession.create_successor()
+            if succession_type and (configuration := simulation.succession.create_successor()):
                 faults = self._random.sample(FAULTS + INTERVENTIONS, 8)
                 successor = Scenario(
                     self._seed, faults=faults, adjust_configuration=lambda _: configuration

@@ -126,6 +126,8 @@ class _SuccessorPlannedError(Exception):
 
 
 class HandOverSuccession(Succession):
+    _parent = None
+
     async def run_under_faults(self):
         simulation = self.simulation
         await simulation.check_contributions()
@@ -150,6 +152,9 @@ class HandOverSuccession(Succession):
             except (RequestError, TimeoutError):
                 pass
             except ConfigurationError as error:
+                if "has an advisory" in str(error) and self.simulation.monitor.state.advisories:
+                    self.simulation.monitor.counts["hand_over_refused_for_an_advisory"] += 1
+                    return None
                 is_transient = isinstance(error.__cause__, RequestError) or "dispute" in str(error)
                 require_condition(is_transient, "hand-over", "it was refused: %s", error)
             self.simulation.monitor.counts["repeated_hand_over"] += 1
@@ -183,6 +188,8 @@ class HandOverSuccession(Succession):
         return create_run(self.root / "successor", self._settings, predecessor=predecessor)
 
     def create_successor(self):
+        if self._parent is None:
+            return None
         monitor = self.simulation.monitor
         successor = self._create_run(lambda _: self._parent)
         [first_index, *_] = (
