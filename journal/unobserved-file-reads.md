@@ -63,7 +63,7 @@ An upgrade of a dependency now stops the signing even if nothing more is loaded 
 Files outside Python packages, such as system libraries, are not compared. They are like any other difference between a host and the referee.
 
 **Open.** A script without `may_restart_process=True` must be started again by its user. A process cannot discard what a plug-in or its native code has kept, so continuing
-could convict it. `test_signing_resumes_after_a_failed_read_during_an_installation` is expected to fail. The same holds for a referee whose plug-in opened a file
+could convict it. `test_signing_resumes_after_a_failed_read_during_an_installation` is expected to fail, and [three attempts](resuming-without-a-restart.md) did not change that. The same holds for a referee whose plug-in opened a file
 while it was missing. An attempt restarted it like a volunteer, and it then convicted a cheater in two tests on real processes. That change was finished too late for an independent test, and was left out.
 
 ## Tests
