@@ -48,3 +48,7 @@ The rest came in steps: the non-final rounds fill, load adds gateways that stay,
 ## Failed requests
 
 Requests were known to have failed without a fault on busy servers. In nine minutes without a fault, 2.5 million calls succeeded and one failed: an aggregator "has lost contact with the replicas". Hedges that lost were cancelled in 1,707 uploads. That does not reproduce the former failures.
+
+## A smaller comparison that showed nothing
+
+The code before and after the fixes ran the auditors' pause and an aggregator's restart with 4,000 hosts, on one machine that other jobs overloaded. Both sides had elections, some of them before any fault, and no node's own process stalled for over 0.7 s. It neither reproduced the stalls nor confirms the fixes.
