@@ -185,7 +185,7 @@ def test_open_challenge_of_a_final_round_needs_the_round_option():
     script = RunScript()
     fake = script.finalize_round(fakes=[0])
     certificate = SimpleNamespace(finalization=build_finalization(script))
-    history = SimpleNamespace(state=script.state, certificate=certificate)
+    history = SimpleNamespace(state=script.state, certificate=certificate, is_handed_over=False)
     assert select_round(history) == 1
     script.apply(script.build_challenge(AUDITOR, fake, final_slot=build_final_slot(script, fake)))
     with pytest.raises(ConfigurationError, match=rf"round 1 is open.*\[0, {AUDITOR}\]"):
