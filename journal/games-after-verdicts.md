@@ -25,4 +25,7 @@ A game that outlasts its verdict would have made that common. A party now reserv
 On a machine without memory for a suspended execution, a game's second attempt keeps the device, like an audit's. `audit --round` returns only after its game.
 A run that 0.1.0 created takes no revision, so its games still end with the verdict.
 
+The simulator ran 26 hosts with the speeds of `scenarios/fleet.toml`, three referees and a late cheater that delays its moves, with and without this rule. In 20 pairs of seeds, the verdict came at the same time,
+each run had one rollback, and round 12 committed within 8 ms. On real processes, two of three runs of that scenario had a second rollback after this cheater's conviction, and none of three did before this change and those that landed with it. Its cause was not found.
+
 **Tests.** `tests/referee/test_late_games.py`, `tests/ledger/test_games.py`, and `test_game_after_the_verdict` in `tests/integration/test_node_verifier.py`.
