@@ -18,6 +18,9 @@ document's hashes on its aggregators, from which its own `owner/` downloads them
 
 A stranger's successor has no fix: whatever recognizes a short document lets anyone guess it.
 
+**A lost record.** An independent test of this fix, by a model that had not written it, restored the successor from an earlier backup and its own directory. The new run trained on the document, because only the
+temporary `owner/` had known of the exclusion. `hand-over` now saves the successor's path, and the command records the exclusion there too. If that directory has moved, or an earlier release created it, the command says to repeat it there.
+
 **Cost.** One search per successor. An exclusion between `hand-over` and the start of the new nodes waits 15 s and exits with 1. Tests that need an exclusion in only one run now pass `--skip-related-runs`.
 
 **Tests.** `tests/owner/test_successor_exclusions.py`.

@@ -3,6 +3,7 @@
 from functools import partial
 
 from roundledger.owner.takedown import successors
+from roundledger.owner.takedown.documents import read_signed_ranges
 from roundledger.protocol.orders import ExcludeData
 from roundledger.protocol.takedowns import ChunkRange
 from tests.owner import test_hand_over
@@ -46,6 +47,8 @@ def test_exclusion_reaches_every_successor_at_its_own_offsets(old, tmp_path):
                 run_json("data", "exclude", old, *options)
             assert list_excluded_ranges(second) == [(ChunkRange(2, 3), ChunkRange(7, 8))]
             assert list_excluded_ranges(third) == [(ChunkRange(0, 1),)]
+            for path in (second, third):  # `restore` reads these records.
+                assert [read_signed_ranges(path / "owner")] == list_excluded_ranges(path)
 
             result = run_command("data", "exclude", old, "--bytes", "0-99")
             assert result.returncode and "has another dataset" in result.stderr

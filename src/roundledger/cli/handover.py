@@ -55,6 +55,7 @@ def hand_over_run(
     from roundledger.owner.setup.settings import RunSettings
     from roundledger.owner.succession.handover import Predecessor, fetch_successor_draft
     from roundledger.owner.succession.successor_cluster import copy_archive_secrets
+    from roundledger.owner.takedown.successors import save_successor_path
     from roundledger.storage.local_files import write_file
     from roundledger.storage.settings_files import read_settings
 
@@ -86,5 +87,6 @@ def hand_over_run(
     created = create_run(
         successor_directory, settings, predecessor=predecessor, report_note=print_notes
     )
+    save_successor_path(owner.directory, successor)
     print_notes(*copy_archive_secrets(owner.directory, successor, settings.nodes))
     report_run(created, as_json)

@@ -60,6 +60,8 @@ class RunDirectory:
         # The settings with which the run was signed. Releases up to 0.4.0 kept none.
         self.signed_settings_path = self.owner_path / "signed-run.toml"
         self.handover_marker_path = self.owner_path / "handed-over"
+        # It holds the absolute path of the run directory that `hand-over` has created.
+        self.successor_record_path = self.owner_path / "successor-path"
         self.nodes_path = path / "nodes"
         self.shards_path = path / "shards"
         self.logs_path = path / "logs"

@@ -1,6 +1,8 @@
 """Repeats an exclusion in the runs that hand-overs have created, which have the same owner key."""
 
+import os
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -13,7 +15,7 @@ from roundledger.owner.directory import ClusterUrls, RunDirectory
 from roundledger.owner.ordering.orders import fetch_handover, issue_actions
 from roundledger.owner.ordering.signing import Owner, create_owner_directory
 from roundledger.owner.requests import open_session
-from roundledger.owner.takedown.documents import DocumentRecord
+from roundledger.owner.takedown.documents import DocumentRecord, save_applied_ranges, save_documents
 from roundledger.owner.takedown.fingerprints import Fingerprint
 from roundledger.owner.takedown.planner import TakedownPlanner, build_exclusion
 from roundledger.owner.takedown.sealed_fingerprints import seal_records, upload_records
@@ -23,6 +25,7 @@ from roundledger.protocol.errors import ConfigurationError, RoundledgerError, Ve
 from roundledger.protocol.orders import HandOver
 from roundledger.protocol.recipe import DatasetSpec
 from roundledger.server.config import write_manifest
+from roundledger.storage.local_files import write_file
 
 
 @dataclass(frozen=True)
@@ -42,12 +45,14 @@ class SuccessorExclusion:
         if not (handover := await fetch_handover(session, parent.run)):
             return
         offsets = await _fetch_dataset_offsets(session, parent)
+        directory: RunDirectory | None = parent.directory
         with TemporaryDirectory(dir=parent.directory.path) as root:
             while handover:
                 try:
                     parent = await _create_owner(parent, handover, Path(root))
+                    directory = directory and _find_successor_directory(directory, parent)
                     async with open_session(parent.directory) as successor_session:
-                        await self._exclude_data(successor_session, parent, offsets)
+                        await self._exclude_data(successor_session, parent, offsets, directory)
                         handover = await fetch_handover(successor_session, parent.run)
                 except RoundledgerError as error:
                     raise ConfigurationError(
@@ -57,7 +62,11 @@ class SuccessorExclusion:
                     ) from error
 
     async def _exclude_data(
-        self, session: Session, successor: Owner, old_offsets: dict[DatasetSpec, range]
+        self,
+        session: Session,
+        successor: Owner,
+        old_offsets: dict[DatasetSpec, range],
+        directory: RunDirectory | None,
     ) -> None:
         planner, manifest = TakedownPlanner(successor.directory, session), successor.run.manifest
         planner.requires_documents = False  # The owner may have deleted them from its files.
@@ -70,6 +79,9 @@ class SuccessorExclusion:
         if new_ranges := await planner.select_new_ranges(ranges):
             await issue_actions(session, successor, [build_exclusion(manifest.recipe, new_ranges)])
         record = DocumentRecord(ranges, [*self.fingerprints, *planner.fingerprints], ())
+        if directory and ranges:  # `restore` takes an exclusion that its ledger lacks from these.
+            save_documents(directory.owner_path, record)
+            save_applied_ranges(directory.owner_path, ranges)
         await upload_records(session, manifest, seal_records(successor, [record]))
         name = f"run {successor.run.run_id.hex()}"
         if len(byte_ranges) < len(self.byte_ranges):
@@ -79,6 +91,25 @@ class SuccessorExclusion:
             f"The successor, {name}, has the data in {chunk_count} chunks"
             + (", which are excluded. Run `data remove` there too." if ranges else ".")
         )
+        if ranges and not directory:
+            self.report_note(
+                f"Not recorded in the owner/ of {name}, whose directory is unknown. Repeat `data "
+                "exclude` there, or a `restore` from an earlier backup loses the exclusion."
+            )
+
+
+def save_successor_path(directory: RunDirectory, successor: RunDirectory) -> None:
+    with suppress(RoundledgerError, OSError):  # Without the file, `data exclude` prints a note.
+        write_file(directory.successor_record_path, os.fsencode(successor.path.resolve()))
+
+
+def _find_successor_directory(directory: RunDirectory, successor: Owner) -> RunDirectory | None:
+    """Return None if the directory of `successor` has moved, or is on another machine."""
+    with suppress(RoundledgerError, OSError):
+        found = RunDirectory(Path(os.fsdecode(directory.successor_record_path.read_bytes())))
+        if found.read_run().run_id == successor.run.run_id and found.owner_path.is_dir():
+            return found
+    return None
 
 
 async def _fetch_dataset_offsets(session: Session, owner: Owner) -> dict[DatasetSpec, range]:
