@@ -16,7 +16,7 @@ It sets the conviction's `operation_name`, and changes nothing else. The parties
 | **Also accept the overtaken challenge** | Chosen: 4 of 4. The auditor finishes its second execution, and a `late_game` entry opens a game without a dispute. It needs an assigned auditor and the verdict's result, so it has no liability. A hint alone has no game |
 | Let the referee play the honest side | Not built. It would take a lane from the checks that a rollback waits for, and the memory of a trace |
 | Rank the game below all audits | Not built. A busy auditor's queue is never empty |
-| Expire games in the ledger | Not built. Ledger time advances only while something waits for it. A party leaves by itself after eight move timeouts without a question |
+| Expire games in the ledger | Not built. Ledger time advances only while something waits for it. After eight move timeouts without a question, a game [holds no memory and delays no exit](game-after-a-referees-outage.md) |
 
 **A second dispute on a small machine.** A party reserved the memory of a trace before its first poll, and kept it until the dispute closed. With memory for one trace, a second dispute got no answer.
 A game that outlasts its verdict would have made that common. A party now reserves it at the first question that needs a trace, and gives it up while it waits for a question and another dispute needs it.

@@ -194,13 +194,16 @@ def test_operation_that_reads_data_is_logged_without_its_proof():
     assert get_convictions(cluster.observer.state)[0].operation_name == "step0/tokens"
 
 
-def test_restarted_referee_plays_the_game_again():
+@pytest.mark.parametrize("outage_timeout_count", [0, 20])
+def test_restarted_referee_plays_the_game_again(outage_timeout_count):
     cluster = create_disputable_cluster(last_round=1)
 
     async def run_scenario():
         auditor, task = await start_dispute(cluster, CorruptOperation(2), SLOW_MOVES)
         await wait_for_offences(cluster, 1)
         cluster.kill_process("referee-0")
+        move_timeout_ms = cluster.run.manifest.policy.move_timeout_ms
+        await asyncio.sleep(outage_timeout_count * move_timeout_ms / 1000)
         cluster.start_node("referee-0")
         auditor.start_responding(task)
         return await fetch_game_evidence(cluster)

@@ -302,8 +302,9 @@ class Participant:
     def _has_disputes(self, duties: Duties, *, needs_verdict: bool = False) -> bool:
         """A game after its verdict counts until the participant has left it, or has a successor."""
         for dispute in duties.disputes:
-            _, task = self._dispute_tasks.get(dispute.header.body, (None, None))
-            is_over = duties.handover is not None or (task is not None and task.done())
+            entry = self._dispute_tasks.get(dispute.header.body)
+            has_left = entry is not None and (entry[1].done() or entry[0].is_abandoned())
+            is_over = duties.handover is not None or has_left
             if not (is_over if dispute.has_verdict else needs_verdict):
                 return True
         return False

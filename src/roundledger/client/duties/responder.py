@@ -35,7 +35,7 @@ MIN_POLL_TIMEOUT_MS = 1_000
 MAX_POLL_TIMEOUT_MS = 10_000
 SUBMIT_TIMEOUT_MS = 5_000
 RETRY_INTERVAL_MS = 250
-# After the verdict, a party leaves once it has had no question for this many move timeouts.
+# After the verdict, a game delays no exit once it has had no question for this many move timeouts.
 MAX_IDLE_TIMEOUT_COUNT = 8
 
 T = TypeVar("T")
@@ -64,7 +64,7 @@ class DisputeResponder:
         # Holds the memory of the trace, from the first question that needs it.
         self._reservation: AsyncExitStack | None = None
         # The time of the start, the verdict or the latest answer.
-        self._active_ms = 0
+        self._active_ms = get_monotonic_ms()
 
     async def run(self) -> None:
         """Poll every referee until cancelled. The caller cancels when the game has ended."""
@@ -160,7 +160,7 @@ class DisputeResponder:
 
     async def _poll_referee(self, referee_name: str) -> None:
         context, transport = self._context, self._context.session.transport
-        while not self._is_abandoned():
+        while True:
             # A poll that is lost must leave time for the move.
             timeout_ms = context.resources.move_timeout_ms // 2
             timeout_ms = min(max(timeout_ms, MIN_POLL_TIMEOUT_MS), MAX_POLL_TIMEOUT_MS)
@@ -188,11 +188,16 @@ class DisputeResponder:
             is_contended = context.resources.spare_memory.is_contended
             if is_idle and is_contended and not self._party_lock.locked():
                 await self._release_trace()
+            # The polls continue, because a referee that returns would record this party as silent.
+            if self.is_abandoned():
+                self._party = None
+                await self._release_trace()
 
-    def _is_abandoned(self) -> bool:
+    def is_abandoned(self) -> bool:
         """Return whether a game that holds nothing seems to have no referee."""
         max_idle_ms = MAX_IDLE_TIMEOUT_COUNT * self._context.resources.move_timeout_ms
-        return self.has_verdict and get_monotonic_ms() - self._active_ms >= max_idle_ms
+        is_idle = get_monotonic_ms() - self._active_ms >= max_idle_ms
+        return self.has_verdict and is_idle and not self._party_lock.locked()
 
     def record_verdict(self) -> None:
         if not self.has_verdict:
