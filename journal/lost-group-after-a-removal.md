@@ -19,3 +19,6 @@ After a loss, the problem `final_round_incomplete` says to copy that directory t
 
 **Tests.** `tests/aggregator/test_saved_updates.py` loses all disks with and without retention. With damaged files the group stays stopped, as it did without any, and with intact ones it reaches the head.
 It replaces the expected failure, which lost every disk and gave the group no file. `tests/owner/test_backup.py` runs the command.
+
+**Struck updates.** An independent test of this fix, by a model that had not written it, added a conviction. The group was rebuilt, but every export failed: replay needs a convicted key's correct updates on which
+a final update's base rests, and those were not saved. `data remove` now saves them too, and a member that lacks one reads it there. The test is `test_a_lost_group_serves_a_struck_update_on_which_final_work_rests`.

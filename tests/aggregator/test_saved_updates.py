@@ -5,14 +5,17 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from roundledger.harness.behaviors import CorruptOperation
 from roundledger.owner.takedown.saved_updates import UpdateSaver
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
-from roundledger.protocol.manifest import PolicyV2
+from roundledger.protocol.manifest import PolicyV2, Rederivation
 from roundledger.protocol.orders import ExcludeData, Order, RemoveData
 from roundledger.protocol.takedowns import ChunkRange, RemovedChunks, RoundReaders
 from roundledger.server.aggregator import sizes
 from roundledger.server.aggregator.store.saved_updates import SAVED_DIRECTORY_NAME
 from roundledger.training.dataset import count_chunks, hash_chunk
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.replaying.replay import replay_export
 from tests.client.scenarios import (
     build_decoder_recipe,
     create_cluster,
@@ -87,3 +90,44 @@ def test_a_lost_group_rebuilds_a_round_that_read_removed_data(
             assert (list_derived_rounds() == {LAST_ROUND}) != is_damaged
 
     cluster.loop.run(run_scenario())
+
+
+def test_a_lost_group_serves_a_struck_update_on_which_final_work_rests(tmp_path):
+    cluster = create_cluster(
+        recipe=build_decoder_recipe(stripe_count=2),
+        policy_type=PolicyV2,
+        start_host_count=HOST_COUNT + 1,
+        last_round=LAST_ROUND,
+        rederivation=Rederivation.SELECTIVE,
+        window_ms=6_000,
+    )
+    keyed_run, manifest = cluster.keyed_run, cluster.run.manifest
+    names = [name for name in cluster.node_names if name.startswith("aggregator")]
+    hosts = tuple(range(HOST_COUNT + 1))
+    readers = tuple(RoundReaders(number, hosts) for number in range(1, LAST_ROUND + 1))
+
+    async def run_scenario():
+        cluster.start_nodes()
+        for index in hosts[:-1]:
+            cluster.start_participant(index, is_auditor=True)
+        behavior = CorruptOperation(first_round=LAST_ROUND, step_index=1, operation_index=9)
+        cluster.start_participant(hosts[-1], behaviors=[behavior])
+        assert (await wait_for_completion(cluster)).rollbacks[0].first_round < LAST_ROUND
+        await asyncio.sleep(10)
+        session = cluster.create_session("owner")
+        await UpdateSaver(session, manifest, tmp_path).save_updates(readers)
+        for number, action in enumerate(build_actions(cluster, readers), 1):
+            order = keyed_run.owner_key.sign(cluster.run.run_id, Order(number, action))
+            await session.call_replica(SUBMIT_ORDER, OrderRequest(order))
+        for name in *names, "referee-0":
+            cluster.kill_process(name)
+            cluster.disks[name].wipe()
+        copy_saved_files(tmp_path, cluster.node_disks[names[0]], is_damaged=False)
+        for name in *names, "referee-0":
+            cluster.start_node(name)
+        await asyncio.sleep(60)
+        export = export_run(cluster.create_session("user"), cluster.run, tmp_path / "export")
+        await asyncio.wait_for(export, 120)
+
+    cluster.loop.run(run_scenario())
+    replay_export(tmp_path / "export", manifest.owner_key)

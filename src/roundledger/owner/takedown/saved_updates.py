@@ -1,17 +1,18 @@
 """Saves the updates that read removed data, because no re-execution can restore them later."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from io import BytesIO
 from pathlib import Path
 
 from roundledger.client.calls.reader import Reader
 from roundledger.client.calls.session import Session
-from roundledger.protocol.api.stripes import GET_UPDATES, UpdatesRead
-from roundledger.protocol.digests import Digest
+from roundledger.protocol.api.stripes import GET_STRUCK_UPDATE, GET_UPDATES, ObjectRead, UpdatesRead
+from roundledger.protocol.contributions import Header
 from roundledger.protocol.errors import ConfigurationError, VerificationError
-from roundledger.protocol.history import CommittedRound
+from roundledger.protocol.history import CommittedRound, Finding
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.replies import NotFoundError
 from roundledger.protocol.takedowns import RoundReaders
@@ -36,31 +37,48 @@ class UpdateSaver:
     async def save_updates(self, readers: Sequence[RoundReaders]) -> None:
         """If retention has replaced a round's updates, save its sums."""
         (self._run_path / SAVED_DIRECTORY_NAME).mkdir(exist_ok=True)
+        struck_headers: list[Header] = []
         for item in readers:
             reply = await Reader(self._session).fetch_round(item.round_number)
             if (commit := reply.summary.commit) is None:
                 raise VerificationError(f"final round {item.round_number} has no commit")
             host_indexes = set(item.host_indexes)
+            correct = (i.header.body for i in reply.struck if i.finding is Finding.CORRECT)
+            struck_headers += (i for i in correct if i.slot.host_index in host_indexes)
             try:
                 for update_index, header in enumerate(reply.headers):
                     if header.body.slot.host_index in host_indexes:
-                        await self._save_update(commit, update_index, header.body.update_digest)
+                        download = partial(self._download_update, commit, update_index)
+                        await self._save_update(header.body, download)
             except NotFoundError:
                 await self._save_sums(commit)
+        for body in struck_headers:  # Replay needs those on which a final update's base rests.
+            await self._save_update(body, partial(self._download_struck_update, body))
 
-    async def _save_update(self, commit: CommittedRound, update_index: int, digest: Digest) -> None:
+    async def _save_update(
+        self, header: Header, download: Callable[[int], Awaitable[bytes]]
+    ) -> None:
+        digest = header.update_digest
         recipe, path = self._manifest.recipe, self._run_path / format_saved_name(digest)
         with suppress(ConfigurationError):
             if build_payload_tree(recipe, read_file(path, sum(self._payload_sizes))).root == digest:
                 return
         for rotation in range(max(map(len, self._manifest.stripe_groups))):
-            data = await self._download_update(commit, update_index, rotation)
+            data = await download(rotation)
             if build_payload_tree(recipe, data).root == digest:
                 await asyncio.to_thread(write_file, path, data)
                 return
         raise VerificationError(
-            f"no aggregator sent the signed update {update_index} of round {commit.round_number}"
+            f"no aggregator sent update {digest.hex()} of round {header.slot.round_number}"
         )
+
+    async def _download_struck_update(self, header: Header, rotation: int) -> bytes:
+        file = BytesIO()
+        source = self._session, self._manifest, file.write, GET_STRUCK_UPDATE
+        for index, size in enumerate(self._payload_sizes):
+            request = ObjectRead(index, header.slot.round_number, header.update_digest)
+            await download_ranges(*source, request, size, rotation)
+        return file.getvalue()
 
     async def _download_update(
         self, commit: CommittedRound, update_index: int, rotation: int

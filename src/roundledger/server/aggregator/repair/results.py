@@ -83,6 +83,8 @@ async def fetch_struck(store: StripeStore, peers: PeerGroup, header: SignedHeade
     try:
         return await peers.try_members(peers.peer_names, fetch_update)
     except RequestError:
+        if stored := await store.saved.find_update(header):
+            return stored
         if store.archive and (stored := await store.archive.find_struck(header)):
             return stored
         raise
