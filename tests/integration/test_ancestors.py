@@ -43,9 +43,7 @@ def check_successor(root, parent_url, parent_key):
 
 async def finalize_fake_and_check_successor(root):
     audits = AuditSettings(audit_rate=0.05, repeat_rate=0)
-    # `audit --round` stays for the game after the verdict, in which this cheater is silent.
-    settings = {"audits": audits, "last_round": 1, "move_timeout_seconds": 5}
-    async with start_test_run(root / "parent", 1, **settings) as parent:
+    async with start_test_run(root / "parent", 1, audits=audits, last_round=1) as parent:
         (colluder,) = parent.owner.create_invitations(1, is_host=False, is_auditor=True)
         await parent.fleet.start_participants([ParticipantSpec(colluder, (PassFakes(),))])
         await parent.wait_for_state(lambda state: state.active_auditors)

@@ -5,6 +5,7 @@ bytes again. Only a plug-in, which may have a defect, needs a `SigningHistory`.
 """
 
 import asyncio
+import math
 from collections.abc import Callable
 from contextlib import suppress
 from enum import StrEnum
@@ -42,7 +43,7 @@ from roundledger.client.execution.mismatch_reports import is_mismatch_shared
 from roundledger.client.execution.reference import ReferenceMismatchError, verify_against_references
 from roundledger.client.execution.runner import ProgramRunner, SlotRunner
 from roundledger.client.successors.restores import LedgerRestoredError, RestoreWatcher
-from roundledger.concurrency import TaskScope
+from roundledger.concurrency import TaskScope, get_monotonic_ms
 from roundledger.network.bandwidth import BandwidthLimit
 from roundledger.protocol.api.participation import ENROLL, Duties, EnrollRequest, Presence
 from roundledger.protocol.contributions import Header, Slot
@@ -78,6 +79,9 @@ MIN_SUSPICION_ROUNDS = 4
 MAX_BACKOFF_ROUND_FRACTION = 1 / 10
 # A check of references can take 24 executions, so the interval between two doubles up to this.
 MAX_CHECK_INTERVAL_ROUNDS = 32
+# After the verdict, `answer_disputes` waits for a question for the greater of this time and this
+# multiple of its audit's time. The opponent needs about one execution for its first move.
+MIN_GAME_WAIT_MS, GAME_WAIT_AUDIT_FACTOR = 10_000, 4
 
 
 class _ReferenceLostError(RoundledgerError):
@@ -158,6 +162,8 @@ class Participant:
         self._is_auditor = settings.is_auditor and enrollment.invite.body.is_auditor
         self._progress: ProgressChanged | None = None
         self._node_order_number = 0
+        # The duration of the latest `audit_contribution`.
+        self._audit_ms = 0
         self._watcher = RestoreWatcher(self._context)
         self._dispute_tasks: dict[Header, tuple[DisputeResponder, asyncio.Task[None]]] = {}
 
@@ -194,7 +200,10 @@ class Participant:
         async def audit_slot() -> bool:
             await self._verify_release(is_required=True)
             self._context.resources.exclusions.request_confirmation()
-            return await audit_contribution(self._context, round_number, host_index)
+            start_ms = get_monotonic_ms()
+            is_correct = await audit_contribution(self._context, round_number, host_index)
+            self._audit_ms = get_monotonic_ms() - start_ms
+            return is_correct
 
         return await self._watcher.repeat_after_restores(audit_slot)
 
@@ -257,11 +266,12 @@ class Participant:
         context = self._context
         presence = context.sign_statement(Presence(context.participant_index, 0, False))
         poller, self._dispute_tasks = DutyPoller(context.session, presence), {}
+        max_idle_ms = max(MIN_GAME_WAIT_MS, GAME_WAIT_AUDIT_FACTOR * self._audit_ms)
         async with TaskScope() as scope:
             while True:
                 duties = await self._fetch_duties(poller, None)
                 self._update_disputes(duties, scope)
-                if not self._has_disputes(duties):
+                if not self._has_disputes(duties, max_idle_ms=max_idle_ms):
                     return
 
     async def _poll_duties(self, scope: TaskScope) -> Departure:
@@ -299,11 +309,13 @@ class Participant:
             priorities.order_disputes(duties.disputes)
             self._update_disputes(duties, scope, loads)
 
-    def _has_disputes(self, duties: Duties, *, needs_verdict: bool = False) -> bool:
+    def _has_disputes(
+        self, duties: Duties, *, needs_verdict: bool = False, max_idle_ms: float = math.inf
+    ) -> bool:
         """A game after its verdict counts until the participant has left it, or has a successor."""
         for dispute in duties.disputes:
             entry = self._dispute_tasks.get(dispute.header.body)
-            has_left = entry is not None and (entry[1].done() or entry[0].is_abandoned())
+            has_left = entry is not None and (entry[1].done() or entry[0].is_abandoned(max_idle_ms))
             is_over = duties.handover is not None or has_left
             if not (is_over if dispute.has_verdict else needs_verdict):
                 return True

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable
 from contextlib import AsyncExitStack
 from functools import partial
@@ -193,9 +194,10 @@ class DisputeResponder:
                 self._party = None
                 await self._release_trace()
 
-    def is_abandoned(self) -> bool:
-        """Return whether a game that holds nothing seems to have no referee."""
-        max_idle_ms = MAX_IDLE_TIMEOUT_COUNT * self._context.resources.move_timeout_ms
+    def is_abandoned(self, max_idle_ms: float = math.inf) -> bool:
+        """Return whether a game that holds nothing seems to have no referee or no opponent."""
+        move_timeout_ms = self._context.resources.move_timeout_ms
+        max_idle_ms = min(max_idle_ms, MAX_IDLE_TIMEOUT_COUNT * move_timeout_ms)
         is_idle = get_monotonic_ms() - self._active_ms >= max_idle_ms
         return self.has_verdict and is_idle and not self._party_lock.locked()
 
