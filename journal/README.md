@@ -216,6 +216,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [A copy from before the upgrade forked a final round](copies-without-a-stamp.md)
 - [Five gaps in what a successor inherits](erased-chunks-of-successors.md)
 - [A successor did not know which of its data was erased](erased-data-in-successors.md)
+- [An exclusion did not reach an existing successor](exclusions-in-successors.md)
 - [An added dataset or a repeated `backup` made a run unrestorable](failed-backup-after-added-data.md)
 - [`follow_entries` joined two histories](followed-entries-after-restore.md)
 - [Volunteers failed to follow a hand-over](following-hand-overs.md)
@@ -224,6 +225,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [A hand-over could build on a fake that a repair had found](hand-over-from-a-suspected-fake.md)
 - [A volunteer with a full state directory exited at a hand-over](hand-over-on-a-full-disk.md)
 - [A restored ledger serves only reads](holding-a-restored-ledger.md)
+- [A hand-over ended the unredeemed invites of earlier releases](indexed-invites-after-a-hand-over.md)
 - [`hand-over` refused a licence for good, and `init --from` excused a named range](inherited-shared-text.md)
 - [`init` signed a successor's draft as an unrelated run](init-on-a-successor-draft.md)
 - [A lagging follower stayed on wrongly restored replicas](lagging-follower-on-a-backup.md)
@@ -237,6 +239,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [`reinstate` succeeded without effect for a key that had not followed](reinstate-before-following.md)
 - [A replica that followed a backup blocked the genuine ledger](replica-that-followed-a-backup.md)
 - [A successor lost its parent when all known replicas were replaced](replicas-that-a-successor-missed.md)
+- [A restore dropped the successor of its run without a word](restore-after-a-hand-over.md)
 - [Volunteers waited for a successor that a restore had undone](restore-before-hand-over.md)
 - [`restore` closed a live run, and replaced a closing statement by an older one](restore-closed-a-live-run.md)
 - [`restore` disowned final rounds that its sources held](restore-disowned-final-rounds.md)
@@ -254,6 +257,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [`amend add-referee` reused an index after a restore](restored-referee-indexes.md)
 - [With retention, a restored round kept its updates until a restart](restored-round-not-pruned.md)
 - [A second closing statement removed a withdrawal](second-closing-statement.md)
+- [`hand-over` and `restore` never met random faults](simulated-successors.md)
 - [`fetch` accepted a withdrawn lineage over a slow link](slow-ancestors.md)
 - [A snapshot of all machines forked rounds that the archive held](snapshots-of-all-machines.md)
 - [A successor's servers differed from the old run's](successor-cluster-settings.md)
@@ -275,8 +279,11 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [The referee and excluded data](dispute-after-exclusion.md)
 - [`--document` missed copies, and successors trained on excluded data](document-search.md)
 - [A successor trained on an excluded document](excluded-documents.md)
+- [Training data replaced an excluded held-out chunk](excluded-held-out-data.md)
 - [One replica's short list of exclusions convicted volunteers](exclusions-second-replica.md)
 - [One large exclusion blocked every later removal](large-exclusion-blocked-removals.md)
+- [A dataset was added after its shards had been deleted](late-order-of-added-data.md)
+- [A group without an archive could not rebuild a round that read removed data](lost-group-after-a-removal.md)
 - [Many excluded ranges blocked the referee](many-excluded-ranges.md)
 - [A slow link got no chunk from the dataset mirror](mirror-on-a-slow-link.md)
 - [A successor published a `--bytes` range once the parent had stopped](named-ranges-without-servers.md)
@@ -308,12 +315,14 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [A host that flushed subnormal floats was convicted](floating-point-mode.md)
 - [Duplicate or Latin-1 package metadata defeated the comparison of dependencies](irregular-package-metadata.md)
 - [A conda package that a plug-in imported late had no digest](late-conda-dependencies.md)
+- [A hard link to a package without a RECORD stopped the signing](late-dependency-without-a-record.md)
 - [With NumPy 2.5, no server started](numpy-array-alias.md)
 - [A plug-in can convict an honest host](plugin-convictions.md)
 - [Errors of a plug-in that held finality for good](program-errors-that-held-finality.md)
 - [The release check mishandled errors and missing files](release-check-errors.md)
 - [A volunteer that installed the successor's release was convicted](release-installed-while-running.md)
 - [A replaced dependency, compiled module or data file convicted an honest volunteer](replaced-dependencies.md)
+- [Resuming after a reinstallation without a restart (failed attempts)](resuming-without-a-restart.md)
 - [The volunteer's service worked during a pause, outside its hours, or on another GPU](service-misses-its-settings.md)
 - [Ctrl-C did not stop a volunteer during its self-test](stop-during-self-test.md)
 - [A change that raised no audit event convicted a running volunteer](unobserved-file-reads.md)
@@ -339,6 +348,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [`export` took an outage of the archive for a missing sum](export-without-sums.md)
 - [The independent verifier refused genuine exports](independent-verifier-convictions.md)
 - [The Node.js verifier refused correct runs](independent-verifier-gaps.md)
+- [A restore lost the withdrawal of an earlier round](lost-withdrawal-of-an-earlier-round.md)
 - [An advisory raised no alert](missed-advisory-alert.md)
 - [Genuine checkpoints were refused, or called diverged](model-card-comparison.md)
 - [Six commands had six rules for exit status 0](one-exit-status.md)
@@ -350,10 +360,12 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Other runs' keys convicted honest keys](reports-of-unrelated-runs.md)
 - [An interrupted first export started again at entry 1](resumed-ledger-downloads.md)
 - [`fetch` and `init` deleted a user's `.incomplete`](staging-directory-name.md)
+- [An old credit notice hid a conviction](stale-credit-notice.md)
 - [A killed `export` did not resume in a container](temporary-names-in-a-container.md)
 - [`fetch` failed with two lists of witnesses](two-lists-of-witnesses.md)
 - [Two invalid arguments raised undocumented errors](unchecked-export-arguments.md)
 - [Old replies passed for current ones](unsigned-answers.md)
+- [A watcher exceeded the memory with which it admitted its samples](watcher-exceeds-its-memory.md)
 - [A watcher reported its fakes to a removed referee](watcher-reports.md)
 - [A watcher left its retries to its caller](watcher-retries.md)
 - [A watcher dropped samples silently, or never finished them](watcher-samples.md)
@@ -391,6 +403,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Repairs after the loss of a group run in the order of their rounds](group-loss-order.md)
 - [A hanging archive stopped the repair of non-final rounds](hanging-archive-and-open-rounds.md)
 - [Nothing maintained a backup once it was the only copy](last-copies-of-a-sum.md)
+- [A late archive let a snapshot of all machines fork the run](late-archive-after-a-cold-start.md)
 - [One missing delta in the archive kept a lost group from rebuilding](lost-delta-after-group-loss.md)
 - [An aggregator's work was quadratic in its stripes](many-stripes.md)
 - [A move never ended while its group lacked a round](moves-with-lost-rounds.md)
@@ -407,6 +420,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Newly found losses starved the repairs that had begun](repair-order-after-archive-loss.md)
 - [A waiting repair downloaded its whole round again and again](repeated-archive-downloads.md)
 - [A loss in the archive, together with a further fault](replacements-and-archive-losses.md)
+- [An aggregator stalled for 20 s when it restarted during many verdicts](restart-during-many-verdicts.md)
 - [A second drain undid the first](second-drain.md)
 - [Repair after a large loss in the archive filled the disks](short-disk-after-archive-loss.md)
 - [Space that a short disk could not get back](short-disk-after-rollback.md)
@@ -414,6 +428,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [A SIGHUP for a node's unit ended its gateways](sighup-and-gateways.md)
 - [A parity that every member had skipped was never built](skipped-parities.md)
 - [`declare-lost` counted positions from before the survivor's pause](stale-positions-in-a-declaration.md)
+- [An aggregator's start read one file per pruned round](start-of-an-old-aggregator.md)
 - [A lagging aggregator answered `stored` for an accepted upload](stored-after-accepted.md)
 - [A struck fake was given up while its only holder restarted](struck-fake-on-a-silent-member.md)
 - [A reproducible struck update was given up](struck-update-under-a-false-commitment.md)
@@ -428,10 +443,13 @@ Each entry records one problem, the options with their numbers, and what failed.
 
 - [The leader and the referee ignored `amend timing`](amended-timing-in-leader-and-referee.md)
 - [One anonymous report stopped a replica](anonymous-reports.md)
+- [`audit --round` waited minutes for a silent cheater](audit-command-behind-a-silent-game.md)
 - [`audit --round` denied a fake that the referee had proved](audit-of-a-convicted-host.md)
 - [Auditors that do not audit, and keys that get no audits](auditors-that-do-not-audit.md)
 - [An audit on a lost base stopped finality for good](audits-on-a-lost-base.md)
+- [A backlog of 140,000 audits stalled the leader and the referees](backlog-of-returning-auditors.md)
 - [A recomputed round never sealed although an honest key could work](blocked-recomputation.md)
+- [Each convicting verdict judged all pending headers again](bursts-of-false-verdicts.md)
 - [A challenge could wait until its round was final](challenge-behind-the-draws.md)
 - [The history checker rejected a correct `invalid`](challenge-of-a-damaged-header.md)
 - [`audit --round` gave no verdict, or a wrong one](challenge-outcomes.md)
@@ -450,10 +468,14 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Safety depended on the fleet's idle time](every-pass-repeated.md)
 - [An aggregator dropped evidence of equivocation](evidence-after-pardon.md)
 - [A busy referee let the passer of a presumed fake escape](expiring-presumed-passes.md)
+- [A pardoned key kept its final audits](final-audits-of-a-pardoned-key.md)
 - [Final fakes made the referee distrust itself](final-fakes-as-references.md)
 - [A scripted forger equivocated by accident](forger-that-equivocated.md)
+- [A referee's outage made two online parties look silent](game-after-a-referees-outage.md)
+- [A conviction had no operation and no fraud proof](games-after-verdicts.md)
 - [A header of the other work level hid an equivocation](header-of-the-other-level.md)
 - [An earlier conviction hid a false pass](hidden-false-passes.md)
+- [Silent auditors held finality for 40 round lengths beside an idle referee](idle-referee-and-silent-auditors.md)
 - [A late pass of a fake convicted nobody](late-duplicate-passes.md)
 - [Two late headers convicted nobody in a plug-in's run](late-equivocations.md)
 - [A faulty referee convicted every key once all rounds were final](mass-conviction-in-an-idle-run.md)
@@ -462,6 +484,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [A false challenge or an equivocation did not ban a key whose probation was pending](offences-during-a-pending-probation.md)
 - [Two values of `HTTPS_PROXY` did not work](proxies-with-tls-or-unicode-passwords.md)
 - [A removal erased the inputs of a fake that a repair had found](rechecks-of-suspected-fakes.md)
+- [A recomputed round waits while no volunteer can substitute](referee-as-substitute.md)
 - [A long backlog blocked the referee's event loop](referee-backlog.md)
 - [Removed and malformed referees on the nodes](referee-membership.md)
 - [The owner's files and the ledger disagreed about referees](referee-orders.md)
@@ -483,6 +506,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Suspected fakes kept the referee from getting a reference](suspected-fakes-without-references.md)
 - [A test needed one fake to escape the sample](timed-fakes-and-the-sample.md)
 - [One transient error convicted an honest auditor](transient-audit-error.md)
+- [A key skipped its trial when a round's headers arrived together](trial-at-the-deadline.md)
 - [One wrong value in a referee logged wrong losses and paused the run](unconfirmed-losses.md)
 - [Two equivocations that no design proves](unproved-equivocations.md)
 - [A referee's wrong installation ended the wait for its verdict](verdicts-during-a-mismatch.md)
@@ -491,6 +515,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Silent auditors limited a sampled version 1 run to one coverage audit in 40 round lengths](version-1-silent-auditors.md)
 - [A varying slot stopped a version 1 run for good](version-1-varying-slots.md)
 - [Replicas counted all voided passes again for each certificate](voided-pass-counts.md)
+- [A version 1 run never rechecked final work whose pass was void](voided-work-of-version-1.md)
 - [Keys that withhold repeats slow a busy run (open)](withheld-repeats.md)
 - [One wrong value in a referee's program struck honest work](wrong-program-in-a-referee.md)
 - [One wrong run id convicted an honest host](wrong-run-id-in-a-referee.md)
@@ -507,6 +532,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [One flipped bit in `node-orders` kept a node out for good](damaged-node-orders.md)
 - [A restart truncated a segment that had been repaired](damaged-segment-header.md)
 - [Release 0.2.0 accepted upgraded replica directories](downgraded-replicas.md)
+- [Keeping a stalled leader's term lengthens the outage](extending-a-stalled-leaders-term.md)
 - [A failed mount at the first upgraded start began a second ledger](failed-mount-at-an-upgrade.md)
 - [A recovery acknowledged records whose only sync had failed](failed-write-back.md)
 - [A replica called intact log entries damaged](false-report-of-a-damaged-entry.md)
@@ -518,6 +544,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Records that moved to another index](history-record-positions.md)
 - [Intermittent read errors erased committed entries on every replica](intermittent-read-errors-on-replicas.md)
 - [Repeating an interrupted `servers add` admitted two nodes](interrupted-addition.md)
+- [An invite did not outlast its replicas](invites-after-all-replicas-changed.md)
 - [Old replies, short forks and replaced keys passed online checks](ledger-notices.md)
 - [An outage of the replicas' disks closed challenge windows](ledger-time-during-disk-outages.md)
 - [What no check of a wrong result can do](limits-of-wrong-value-checks.md)
@@ -526,13 +553,18 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [One failing machine stopped the run](one-failing-machine.md)
 - [One replica's wrong value restarted a healthy referee](one-rejection-of-a-provisional-anchor.md)
 - [An aggregator that reached only one serving replica could not start](one-serving-replica-in-reach.md)
+- [A leader with a slow disk refused every order for 90 s](orders-behind-a-slow-disk.md)
+- [Overlapping removals left the beacon chain with a removed replica](overlapping-removals.md)
 - [Attempts to reproduce overload and memory growth](overload-and-memory-checks.md)
+- [Slots lost in the round after a replica falls silent](polls-at-a-silent-replica.md)
 - [Two followers granted each other's pre-vote](pre-vote-ties.md)
+- [A token of a clean stop does not prove a replica's disk current](proving-a-clean-stop.md)
 - [Nodes wrote into another directory after a mount or an unmount](replaced-data-directory.md)
 - [After a power cut, a replaced machine copied the whole ledger](replacement-after-a-power-cut.md)
 - [A replaced replica counted as complete too early](replica-copy-metrics.md)
 - [A replica without free inodes was never suspended](replica-without-inodes.md)
 - [One wrong value in a replica or a follower](replica-wrong-values.md)
+- [A leader on a saturated core stopped ledger time, and kept leading](saturated-leader.md)
 - [The servers' memory grew in long runs](server-memory-growth.md)
 - [Readers stalled the run after each conviction](shared-recounts.md)
 - [A single replica dropped damaged last entries](single-replica-anchor.md)
@@ -542,8 +574,10 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Nothing reported a replica whose history directory failed](unreported-history-errors.md)
 - [Leads about audits and finality that showed no bug](unreproduced-ledger-leads.md)
 - [A power cut emptied an added replica's beacon key](unsynced-files-of-an-added-node.md)
+- [The URL of a lagging replica failed every command](url-of-a-replica-that-does-not-serve.md)
 - [Confirming verdicts stalled the leader](verdicts-stalled-the-leader.md)
 - [One failure during a promotion stopped the run](voter-lost-during-a-promotion.md)
+- [The watchdog missed a hang that held the interpreter lock](watchdog-and-native-code.md)
 - [Each conviction read the whole history, and withheld certificates meanwhile](work-index.md)
 - [Wrong counters, settings and keys](wrong-counters.md)
 - [One wrong value in the leader made a ledger that never replays](wrong-draws-of-a-leader.md)
@@ -555,6 +589,8 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Clients believed another run, and exited at another role](answers-of-another-run.md)
 - [`join_run` exceeded its CPU limit](api-thread-pools.md)
 - [An approved applicant ended after a restart or with a full disk](applicant-lacked-recoveries.md)
+- [An application's reply missed an approval that came during the request](application-during-an-approval.md)
+- [A backlog at another gateway delayed a shared read](backlog-at-another-gateway.md)
 - [A host missed every round beside one paused replica](calls-cancelled-before-their-hedge.md)
 - [Four sentences about clients, and a lead about the download limit](client-promises.md)
 - [Confirming the exclusions cost hosts on slow links their rounds](confirmation-before-computing.md)
@@ -564,12 +600,15 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Error replies repeated the request](error-reply-size.md)
 - [One address's reads stopped certificates and notices](fair-read-queues.md)
 - [A first `join` failed on a full home directory](first-join-on-a-full-home.md)
+- [A flood of one link kept out the applicants of all links](flood-of-one-link.md)
 - [Three gaps in the checks of exports and the search for documents](gaps-in-downloads-and-searches.md)
 - [`in_progress` cut off a plain download](in-progress-within-a-body.md)
 - [What a client without a key can still delay](keyless-load.md)
 - [A lapsed volunteer that returns alone](lapsed-volunteer-alone.md)
 - [Slow senders delayed the owner's large orders](large-orders-behind-slow-senders.md)
 - [Three leads on clients](leads-on-clients.md)
+- [A transfer that an outage had lost held its client for 20 s](lost-transfers.md)
+- [Slow readers at most addresses slowed down all downloads](many-slow-readers.md)
 - [A mirror's replies could end a volunteer](mirror-replies.md)
 - [Hosts that were fast enough missed rounds](missed-rounds-of-fast-hosts.md)
 - [One silent aggregator hid the others' `not_found`](not-found-beside-a-silent-node.md)
@@ -580,27 +619,40 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [The documented cache hid `in_progress` from readers](rebuilds-behind-a-cache.md)
 - [A repeated upload got `stale_base` although it kept its slot](retries-at-learning-rate-zero.md)
 - [`export` gave up while a healthy aggregator was sending](retry-timeout-during-a-transfer.md)
+- [Second copies in the first overloaded round](second-copies-on-full-links.md)
 - [A host on a slow link sent one update twice (untraced)](second-copy-on-a-slow-link.md)
 - [One slow reader lowered every download's rate](slow-reader-link-estimate.md)
+- [A slow reader kept a whole array of an aggregator](slow-readers-of-a-state.md)
 - [`fetch --round` of a large model gave up during the rebuild](slow-rebuilds.md)
+- [Relays of small updates stalled aggregators inside TLS](small-relays-over-tls.md)
 - [A snapshot of a lost history displaced the final one](snapshot-of-lost-history.md)
 - [A proxy with TLS that closes a tunnel makes a volunteer print tracebacks](tls-proxy-tracebacks.md)
 - [Turns for uploads sustained themselves on idle links](turns-for-small-uploads.md)
+- [A host lost every slot at an aggregator that could not reach its group](upload-held-until-the-seal.md)
 - [A volunteer exceeded the memory with which it was admitted, or leaked it](volunteer-exceeds-its-memory.md)
 - [`join` and `audit` ended wrongly](volunteer-exit-status.md)
 - [Granting memory was quadratic in the waiting addresses](waiting-addresses.md)
 
 ### Tests and checkers
 
+- [The live upgrade passed without checking its history](checked-live-upgrade.md)
 - [Blind spots of the history checker](checker-blind-spots.md)
 - [The history checker excused too much (b570071, and held rounds)](checker-exemptions.md)
 - [`loadtest` reported a false violation for a pretrained model](checker-initial-weights.md)
 - [The demo convicted without naming the false operation](demo-without-a-fraud-proof.md)
+- [The simulator's check of P1 was lax during changes of servers](durability-checks-of-server-changes.md)
+- [Faults among 20,000 hosts on separate machines](faults-among-twenty-thousand-hosts.md)
 - [A test of body scheduling depended on CPU time](flaky-body-limit-test.md)
 - [Which admitted faults are limits, and which are open bugs](limits-and-open-bugs.md)
 - [The live upgrade could not start from 0.4.0](live-upgrade-from-a-compatible-release.md)
 - [`loadtest` failed in a run with retention](loadtest-retention.md)
+- [Mutation testing did not reach the compiled rules](mutants-of-compiled-rules.md)
+- [New simulator seeds for release 0.5.0](new-seeds-of-0.5.0.md)
+- [A review of six loosened tests, and of the skipped ones](smaller-weakened-tests.md)
+- [Twelve known limits had no test, and three statements were inexact](tests-of-the-limits.md)
 - [Four tests on real processes failed in one CI run](tests-that-failed-under-load.md)
+- [The history-bound scenario capped its cheater after a failure](uncapped-history-bound.md)
+- [The history checker excused cases without checking their conditions](unchecked-exemptions.md)
 
 ### Commands, orders and keys
 
@@ -634,6 +686,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [A reader submitted lost orders after a restore](order-authorizations.md)
 - [Refused orders that applied, and applied orders that failed](order-outcomes.md)
 - [`submit --sign-again` refused an earlier release's rotation](overtaken-rotation-of-an-earlier-release.md)
+- [The pace alert missed a run that repeats slowed down](pace-alert-and-repeats.md)
 - [`init` signed a Parquet file whose checksum showed damage](parquet-page-checksums.md)
 - [`plan` counted no space for rollbacks](plan-omitted-rollbacks.md)
 - [A rollback made a healthy leader report a wrong value](plans-checked-before-their-confirmation.md)
@@ -642,6 +695,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Two faults of a command that repeats an unconfirmed order](repeated-unconfirmed-orders.md)
 - [A replaced server certificate stayed valid](replaced-server-certificates.md)
 - [A rolling restart could not go on after a change of name](restart-order-after-a-rename.md)
+- [A rotation in an outdated copy locked out an added node](rotation-in-an-outdated-copy.md)
 - [`amend keys` in another copy of the run directory locked out added nodes](rotation-in-another-copy.md)
 - [Commands misjudged the run file](run-file-edits.md)
 - [An amended schedule applied late](schedule-amendment-start.md)

@@ -23,4 +23,16 @@
 [scores 0.974 to 0.981](first-audits-before-repeats.md) in virtual time, with 150 hosts and no leader faults. That gap is not traced. The candidates are the 16% more CPU time on partly contended cores,
 the leader faults, and the ten non-final rounds that each conviction now sums again.
 
-The last changes to the referee's workers, to overdue repeats and to waiting challenges came after this commit, and were not timed.
+## With all 32 cores
+
+Two later commits alternated with seeds 1 to 3, again without the history check. The second has the [bisection after the verdict](games-after-verdicts.md) and the idle referee's audits. The cores waited under 6 s for their host.
+
+| | f42af3c7 | 3c8c5e4b |
+|---|---|---|
+| Goodput | 0.978, 0.967, 0.975 | 0.970, 0.950, 0.979 |
+| Round lengths lost to the late cheater's two convictions; to the others | 1.0, 1.4, 1.0; 0.8, 1.6, 1.2 | 1.7, 2.4, 0.6; 1.0, 2.3, 1.1 |
+| Median finality lag, s | 40, 39, 38 | 40, 41, 39 |
+| CPU seconds | 5,735, 5,582, 5,455 | 5,640, 5,729, 5,478 |
+
+So most of the gap to virtual time came with the 20 contended cores, and not from the design. Release 0.4.0 was not run beside these.
+The second commit's median lies within the first one's range. In two of its runs, the late cheater caused a second rollback of 4.1 s, which the first commit never had.
