@@ -484,6 +484,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [A false challenge or an equivocation did not ban a key whose probation was pending](offences-during-a-pending-probation.md)
 - [Two values of `HTTPS_PROXY` did not work](proxies-with-tls-or-unicode-passwords.md)
 - [A removal erased the inputs of a fake that a repair had found](rechecks-of-suspected-fakes.md)
+- [A referee that is added during a game logs its parties as silent (open)](referee-added-during-a-game.md)
 - [A recomputed round waits while no volunteer can substitute](referee-as-substitute.md)
 - [A long backlog blocked the referee's event loop](referee-backlog.md)
 - [Removed and malformed referees on the nodes](referee-membership.md)

@@ -2,7 +2,7 @@
 
 **Found by** a review of the tests, by a model that had not written the code. The simulator had only a scripted parent and copies of disks. The two commands ran in scripted tests, and no successor of theirs ran under faults.
 
-**Design.** `tests/simulation/successors.py` runs the owner's production code on a temporary run directory, with simulated sessions. About 8% of the seeds have one of two features.
+**Design.** `tests/simulation/successors.py` runs the owner's production code on a temporary run directory, with simulated sessions. About 8% of the seeds from 1,000 on have one of two features. The earlier seeds keep their workloads, so CI runs 40 more for each feature.
 
 | Feature | Under faults | Then |
 |---|---|---|

@@ -26,8 +26,12 @@ from tests.simulation.loop import SimulatedLoop
 def test_a_party_signs_no_claim_that_an_excluded_chunk_would_disprove(monkeypatch):
     monkeypatch.setattr(responder, "hash_header", Mock())
     context = Mock(load_inputs=AsyncMock(return_value=(Mock(), MappedDataset(Mock(), Mock()))))
+
+    async def build_move():
+        await responder.DisputeResponder(context, Mock())._build_move(Mock())
+
     with pytest.raises(responder.WithdrawalError, match="excluded data"):
-        asyncio.run(responder.DisputeResponder(context, Mock())._build_move(Mock()))
+        asyncio.run(build_move())
     context.sign_statement.assert_not_called()
 
 

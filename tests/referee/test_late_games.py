@@ -31,7 +31,9 @@ from tests.client.scenarios import ROUND_MS, build_decoder_recipe, create_cluste
 from tests.referee import test_hints
 from tests.referee.scenarios import ManualAuditor, wait_for_offences
 from tests.referee.test_confirmations import wait_for_rounds
+from tests.simulation.cluster import SimulatedCluster
 from tests.support.convictions import get_convictions
+from tests.support.known_issues import expect_failure
 from tests.verify.test_replay import forge_export
 
 CHALLENGER = 50
@@ -252,3 +254,33 @@ def test_stalled_game_releases_the_memory_that_another_dispute_needs():
         return [item.operation_name for item in get_convictions(cluster.observer.state).values()]
 
     assert cluster.loop.run(run_scenario()) == ["step2/seed"] * 2
+
+
+@pytest.mark.parametrize(
+    "is_added",
+    [
+        False,
+        pytest.param(True, marks=expect_failure("a party polls only the referees that it knew")),
+    ],
+)
+def test_another_referee_plays_the_game_of_a_lost_one(is_added):
+    template = create_disputable_cluster(last_round=1)
+    cluster = SimulatedCluster(template.loop, template.keyed_run, referee_count=2)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        cluster.kill_process("referee-1")
+        auditor = await ManualAuditor(cluster, CHALLENGER).enroll()
+        host = cluster.start_participant(0, behaviors=(CorruptOperation(2), SLOW_MOVES))
+        cluster.start_participant(1)
+        if is_added:
+            host.resources.referee_names.remove("referee-1")
+        task = await auditor.open_challenge(1, 0)
+        await wait_for_offences(cluster, 1)
+        cluster.kill_process("referee-0")
+        host.resources.referee_names[:] = "referee-0", "referee-1"
+        cluster.start_node("referee-1")
+        auditor.start_responding(task)
+        return await fetch_game_evidence(cluster)
+
+    assert cluster.loop.run(run_scenario()).game.outcome is GameOutcome.PROVED

@@ -39,8 +39,8 @@ from tests.simulation.successors import (
 )
 from tests.simulation.workload import amend_timing
 
-# The features with a successor have a draw of their own, so other seeds keep theirs.
-SUCCESSION_SHARE = 0.08
+# The features with a successor have a draw of their own, from this seed on, so others keep theirs.
+SUCCESSION_SHARE, FIRST_SUCCESSION_SEED = 0.08, 1_000
 
 
 class Feature(NamedTuple):
@@ -173,7 +173,8 @@ FEATURES = {
 
 
 def draw_feature(seed, name=None):
-    if not name and (random := Random(f"successions-{seed}")).random() < SUCCESSION_SHARE:
+    random = Random(f"successions-{seed}")
+    if not name and seed >= FIRST_SUCCESSION_SEED and random.random() < SUCCESSION_SHARE:
         name = random.choice([key for key, item in FEATURES.items() if item.succession_type])
     features = list(FEATURES.values())
     [drawn] = Random(f"feature-{seed}").choices(features, [item.weight for item in features])

@@ -17,7 +17,7 @@ from tests.simulation.features import draw_feature
 from tests.simulation.injector import FaultInjector
 from tests.simulation.levels import LEVEL_FAULTS, count_upper_work, draw_levels, enable_levels
 from tests.simulation.simulation import Simulation
-from tests.simulation.successors import isolate_owner, start_successor
+from tests.simulation.successors import hand_over_run, isolate_owner, start_successor
 from tests.simulation.witness import WitnessScenario
 from tests.simulation.workload import (
     INTERVENTIONS,
@@ -112,7 +112,8 @@ class Scenario:
             if simulation.configuration.archive_sync_delay_ms and random.random() < 0.5:
                 self._injector.record_fault("progress_despite_archive_outage")
                 lasting_faults.enter_context(simulation.archive.fail_requests(random))
-            if not simulation.monitor.state.is_run_complete:  # A hand-over has ended it.
+            is_handed_over = self._feature.continue_run is hand_over_run
+            if not (is_handed_over and simulation.monitor.state.is_run_complete):
                 await simulation.check_progress()
         await simulation.check_completion()
         await simulation.wait_for_ledger(
