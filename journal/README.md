@@ -407,6 +407,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [One missing delta in the archive kept a lost group from rebuilding](lost-delta-after-group-loss.md)
 - [An aggregator's work was quadratic in its stripes](many-stripes.md)
 - [A move never ended while its group lacked a round](moves-with-lost-rounds.md)
+- [An aggregator served the optimizer state of a damaged snapshot](optimizer-of-a-damaged-snapshot.md)
 - [A balance put two members of a group on one machine](order-of-a-stripes-moves.md)
 - [The history checker missed every outage of a run with a move](outages-after-a-move.md)
 - [No scrubber read the copies of a partly copied round](partly-copied-rounds.md)

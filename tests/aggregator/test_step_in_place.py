@@ -11,7 +11,7 @@ from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.api.stripes import GET_WEIGHTS, ObjectRead
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.recipe import CHUNK_PARAMETERS
-from roundledger.protocol.replies import NotFoundError
+from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator import sizes
 from roundledger.server.aggregator.derive import stepper
 from roundledger.server.aggregator.serve.optimizer import OptimizerHandler
@@ -179,6 +179,23 @@ async def test_the_optimizer_of_a_final_snapshot_is_served_from_the_disk():
     assert hash_object(bytes(first.data) + bytes(rest.data)) == request.digest
     with pytest.raises(NotFoundError):
         await handler.get_optimizer(replace(request, digest=bytes(32)))
+
+
+@run_simulated
+async def test_the_optimizer_of_a_damaged_snapshot_is_not_served():
+    cluster = await Cluster(12, cache_bytes=1).start()
+    await run_derived_rounds(cluster, 2)
+    request = ObjectRead(0, 2, cluster.state.head_commit.results[0].optimizer)
+    states = get_member(cluster).states
+    states._is_snapshot_due = lambda: False
+    await run_derived_rounds(cluster, 1, is_finalized=True)
+    [key] = states.list_snapshots()
+    held = await states.load_snapshot(key)
+    weights, optimizer = held.state.to_buffers()
+    states.get_file(key).write_state(held.commit, [weights, bytes(len(optimizer))])
+    with pytest.raises(UnavailableError, match="damaged"):
+        await OptimizerHandler(cluster.nodes[0].get_member, files=None).get_optimizer(request)
+    assert key not in states.list_snapshots()
 
 
 @run_simulated

@@ -6,6 +6,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 from roundledger.protocol.api.stripes import ByteRange, ObjectRead
+from roundledger.protocol.digests import hash_object
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.member import GroupMember
 from roundledger.server.aggregator.serve.downloads import resolve_range, select_state_range
@@ -70,7 +71,12 @@ class OptimizerHandler:
                 data = await asyncio.to_thread(
                     _read_optimizer, states.get_file(keys[0]), start, stop
                 )
-                return ByteRange(memoryview(data), total_bytes)
+                # Only the client can verify a part, and the scrubber finds such damage.
+                is_part = len(data) < total_bytes
+                if is_part or await asyncio.to_thread(hash_object, data) == request.digest:
+                    return ByteRange(memoryview(data), total_bytes)
+                await states.check_snapshot(keys[0])
+                raise UnavailableError("this aggregator's copy is damaged, and awaits repair")
         return None
 
     async def _read_initial(self, path: Path, request: ObjectRead) -> ByteRange:
