@@ -36,3 +36,6 @@ Two later commits alternated with seeds 1 to 3, again without the history check.
 
 So most of the gap to virtual time came with the 20 contended cores, and not from the design. Release 0.4.0 was not run beside these.
 The second commit's median lies within the first one's range. In two of its runs, the late cheater caused a second rollback of 4.1 s, which the first commit never had.
+
+Its first 27 rounds then ran three times each at f42af3c7 and at 669b8732, which also has the [trial at the deadline](trial-at-the-deadline.md), on partly contended cores. None had a second rollback.
+The late cheater still cost 1.7, 0.7 and 1.2 round lengths, against 0.7, 0.4 and 0.6. So it cost more in five of the six pairs, and the cause is not known.

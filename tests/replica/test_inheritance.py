@@ -1,7 +1,7 @@
 """What a replica gives to, and takes from, a hand-over."""
 
 from functools import partial
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -49,8 +49,8 @@ def test_inherited_probation_applies_at_enrollment(monkeypatch, has_owner_order)
 async def test_successor_without_its_invites_refuses_no_claim():
     replica = ScriptedReplica()
     parent = ParentLink(bytes(32), 1, bytes(32), 0)
-    applier = Mock(state=Mock(manifest=replace(replica.state.manifest, parent=parent)))
-    service = SuccessionService(Mock(inherited_invites={}), applier, Mock())
+    replica.state.manifest = replace(replica.state.manifest, parent=parent)
+    service = SuccessionService(Mock(inherited_invites={}), replica, AsyncMock())
     claim = replica.keyed_run.sign_as(0, ownership.InviteClaim(0))
     with pytest.raises(UnavailableError, match=r"invites\.bin"):
         await service.claim_invite(ownership.ClaimRequest(claim))

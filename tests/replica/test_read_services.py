@@ -1,7 +1,7 @@
 """The reads of rounds, participants and evidence, on hand-written ledgers."""
 
 import asyncio
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -197,7 +197,7 @@ async def test_inherited_invite_goes_only_to_its_key():
     replica = ScriptedReplica()
     keyed_run = replica.keyed_run
     inherited = Mock(public_key=keyed_run.get_participant_key(0).public_key)
-    service = SuccessionService(Mock(inherited_invites={0: inherited}), replica, Mock())
+    service = SuccessionService(Mock(inherited_invites={0: inherited}), replica, AsyncMock())
 
     async def claim_invite(signer_index, index):
         claim = keyed_run.sign_as(signer_index, ownership.InviteClaim(index))
